@@ -25,7 +25,7 @@ class Handover {
   Handover(const platform::File& main, bool uses_socket) : main_(main), uses_socket_(uses_socket) {}
 
   const platform::File& memory() const { return *memory_; }
-  void make_memory();  // for a first opener, or a handle that works alone
+  void make_memory();  // for a first opener, or a handle that shares nothing
 
   using IsVouchedFor = std::function<bool(const SessionHeader&)>;
   // For a first opener, before it changes anything. False if it must wait, or join a session that a newcomer carries on.

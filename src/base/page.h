@@ -104,6 +104,8 @@ class PageReader {
   virtual void prefetch(PageId first, uint32_t count) = 0;
   // Whether reads have lately waited for the disk, so that such hints pay even for single pages.
   virtual bool waits_for_disk() const { return false; }
+  // Where the newest epoch in these pages ends, if the session cannot tell, as an onlooker's cannot (history/history.h).
+  virtual std::optional<LogPoint> history_end() const { return std::nullopt; }
 
   uint32_t body_bytes() const { return body_bytes_; }
   uint32_t page_bytes() const { return body_bytes_ + sizeof(PageHeader); }

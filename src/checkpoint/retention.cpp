@@ -40,7 +40,7 @@ uint64_t retention_cap(const Region& region, std::span<const OpenSnapshot> snaps
   uint64_t cap = 0;
   bool follows_others = false;
   for (const OpenSnapshot& snapshot : snapshots) {
-    const uint64_t own = region->slots[snapshot.slot].retained_bytes_max.get();
+    const uint64_t own = snapshot.slot ? region->slots[*snapshot.slot].retained_bytes_max.get() : 0;
     cap = std::max(cap, own);
     follows_others |= own == 0;
   }

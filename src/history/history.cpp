@@ -14,7 +14,7 @@ Epoch History::own_epoch() const {
 
 // Only for a snapshot from before this session's first commit. In a later one it is the last of the ended epochs.
 Epoch History::inherited_epoch() const {
-  const LogPoint end = region_->history.inherited.point();
+  const LogPoint end = pages_().history_end().value_or(region_->history.inherited.point());
   return tree::newest_epoch(pages_(), end)
       .value_or(Epoch{region_->history.first_epoch.load(), 0, end.commit, end.position, end.position});
 }
@@ -61,6 +61,11 @@ Finding History::found_in(const Epoch& epoch, CommitNumber commit) const {
   const LogPoint reached = confirmed(region_);
   if (commit > reached.commit) return {Fate::pending, reached.position + 1, epoch.end, point};
   return {Fate::confirmed, reached.position, reached.position, point};
+}
+
+Finding History::not_found() const {
+  if (may_lack_some_) return {Fate::pending, last_position};
+  return {has_forgotten_any() ? Fate::unknown : Fate::absent};
 }
 
 // `number_under` gives the commit that is meant, supposing that it has that tag. The snapshot is taken after the look at
@@ -111,6 +116,7 @@ Finding History::find(Point point) const {
         point.number >= newest_on_node(0).first || tree::find_ended_epoch(pages_(), point.number);
     return {is_known ? Fate::absent : Fate::unknown};
   }
+  if (may_lack_some_ && point.number > confirmed(region_).commit) return not_found();
   std::optional<Epoch> epoch = epoch_of(point.number);
   if (point.number < epoch->first) epoch = tree::find_ended_epoch(pages_(), point.number);
   if (!epoch) return {Fate::unknown};

@@ -43,7 +43,9 @@ class History {
  public:
   // `pages` gives any snapshot of this session, and the same one each time.
   using Pages = std::function<PageReader&()>;
-  History(const Region& region, Pages pages) : region_(region), pages_(std::move(pages)) {}
+  // If it `may_lack_some` commits that are ordered, any that could be a later one is pending.
+  History(const Region& region, Pages pages, bool may_lack_some = false)
+      : region_(region), pages_(std::move(pages)), may_lack_some_(may_lack_some) {}
   History(const Region& region, PageReader& pages)
       : History(region, [&pages]() -> PageReader& { return pages; }) {}
 
@@ -65,10 +67,11 @@ class History {
   Epoch newest_on_node(CommitNumber last) const;
   Finding find_on_node(const std::function<CommitNumber(uint64_t tag)>& number_under) const;
   Finding found_in(const Epoch& epoch, CommitNumber commit) const;
-  Finding not_found() const { return {has_forgotten_any() ? Fate::unknown : Fate::absent}; }
+  Finding not_found() const;
 
   const Region& region_;
   Pages pages_;
+  bool may_lack_some_;
 };
 
 }  // namespace wharf

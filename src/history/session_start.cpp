@@ -9,17 +9,6 @@ namespace {
 constexpr Generation skip_after_close_max = 4096;
 constexpr Generation last_to_skip = Generation{1} << 39;  // positions stay below tokens
 
-// The last commit that ends by `position`, which is in the replay's tail or at its end.
-CommitNumber last_commit_by(const Replay& replay, LogPosition position) {
-  CommitNumber last = replay.commit_before_tail;
-  for (const Replay::Record& record : replay.tail) {
-    const auto header = load<RecordHeader>(record.bytes.data());
-    if (header.kind == RecordKind::commit && header.end() > position) return last;
-    last = header.commit;
-  }
-  return replay.commit;
-}
-
 }  // namespace
 
 // After a crash, a ticket may name the generation after the last that reached the disk. And a recovered log shares the
@@ -31,15 +20,14 @@ Generation first_generation_after(const FileHeader& file, const LogSurvey& surve
   return next + platform::random_u64() % (skip_max / generations_max) * generations_max;
 }
 
-void start_history(const Region& region, const FileHeader& file, const Replay& replay,
-                   LogPosition stored_to) {
+void start_history(const Region& region, const FileHeader& file, const Replay& replay) {
   HistoryState& history = region->history;
   history.epoch.store(draw_epoch_tag());
   history.first_epoch.store(file.winner().first_epoch);
   history.inherited.raise(replay.followed.empty() ? file.winner().history_end
                                                   : end_of_history(replay.followed.back().opening.inherited,
                                                                    {replay.end, replay.commit}));
-  history.certain.raise({stored_to, last_commit_by(replay, stored_to)});
+  history.certain.raise({replay.end, replay.commit});
 }
 
 }  // namespace wharf

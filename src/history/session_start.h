@@ -13,7 +13,6 @@ namespace wharf {
 Generation first_generation_after(const FileHeader& file, const LogSurvey& survey);
 
 // Draws the session's tag, and notes where the earlier sessions' commits end. Call it once the log has been adopted.
-// The disk is known to have the log up to `stored_to`.
-void start_history(const Region& region, const FileHeader& file, const Replay& replay, LogPosition stored_to);
+void start_history(const Region& region, const FileHeader& file, const Replay& replay);
 
 }  // namespace wharf

@@ -77,15 +77,12 @@ bool mend_log(const Log& log, const Replay& replay) {
   return true;
 }
 
-bool confirm_tail(const Log& log, const Replay& replay) {
-  if (replay.tail.empty()) return true;
-  reached("recovery.before_rewrite");
-  const platform::File& file = log.file();
+bool confirm_tail(const platform::File& file, uint32_t segment_bytes, const Replay& replay) {
   const bool is_synced = file.try_sync();
   // Without a write, our sync neither stores bytes whose write-back failed nor hears of that failure.
   const auto on_disk = [&](const Replay::Record& record) {
     return file.is_on_disk(record.file_offset, record.bytes) ||
-           file.is_on_disk(other_copy(record.file_offset, log.region().header().segment_bytes), record.bytes);
+           file.is_on_disk(other_copy(record.file_offset, segment_bytes), record.bytes);
   };
   bool is_stored = false;
   const std::optional<Error> error =

@@ -9,8 +9,8 @@ namespace wharf {
 // that a power cut never finds both in flight. False if only one copy may have been stored, and throws if the tail has none.
 [[nodiscard]] bool mend_log(const Log& log, const Replay& replay);
 
-// For a recovery that may not write: asks the disk whether it has the tail, and throws if it has not. False if nobody can
+// For an onlooker, which may not write: asks the disk whether it has the tail, and throws if it has not. False if nobody can
 // tell any more. Where ext4 has turned read-only, blocks that read rightly may be zeros once it is mended.
-[[nodiscard]] bool confirm_tail(const Log& log, const Replay& replay);
+[[nodiscard]] bool confirm_tail(const platform::File& file, uint32_t segment_bytes, const Replay& replay);
 
 }  // namespace wharf

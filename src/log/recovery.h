@@ -27,7 +27,6 @@ struct Replay {
   bool ends_with_file = false;          // see LogScanner
   std::vector<SegmentHeader> followed;  // from the horizon's segment to the end's
   std::deque<Record> tail;              // the records that no later one proves durable
-  CommitNumber commit_before_tail = 0;  // if any record comes before it
   std::vector<Record> with_one_copy;    // those whose other copy is torn, damaged or unreadable
   std::set<Generation> flawed;          // where that is not explained by a flush that had not finished
   std::vector<uint64_t> unread;         // where in the file one copy of a later record may lie in a bad block
@@ -37,8 +36,10 @@ struct Replay {
 // Fills the index, and installs the roots that the log names. Damage to the log is Errc::corrupt, and a bad
 // block that may hide commits is Errc::io.
 Replay replay_log(const Log& log, const LogSurvey& survey);
-// Sets the shared positions. It mends the log if that is `writable`, and syncs it (log/mending.h). If a disk that
-// has turned read-only will not say whether it has the tail, the result is where that begins, and otherwise the end.
-LogPosition adopt_log(const Log& log, const LogSurvey& survey, const Replay& replay, bool writable);
+// Sets the shared positions. It mends the log, and syncs it (log/mending.h).
+void adopt_log(const Log& log, const LogSurvey& survey, const Replay& replay);
+
+// Throws if the log may have had more than `scanner` has followed.
+void check_end(LogScanner& scanner, const platform::File& log);
 
 }  // namespace wharf

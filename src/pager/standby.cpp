@@ -16,6 +16,13 @@ bool needs_rounds(const Region& region) {
 
 void await_latest(const Pager& pager, const Deadline& deadline) {
   const Region& region = pager.log().region();
+  if (const Lookout* lookout = pager.files().lookout();
+      lookout != nullptr && (awaits_relay(region) || lookout->has_session())) {
+    fail(Errc::busy, region.path(), "a reader without write access cannot ask ",
+         awaits_relay(region) ? "the cluster which commit is the latest"
+                              : "the writers to settle commits that are in doubt",
+         "; ask for a local read, or use a handle that may write the files");
+  }
   if (!awaits_relay(region)) return;
   NodeState& node = region->node;
   const uint64_t ticket = node.read_ticket.fetch_add(1) + 1;
@@ -47,6 +54,7 @@ void await_membership(const Pager& pager, const Location& location) {
   for (const Deadline deadline = pager.deadline(); !location.is_for_relay && !needs_rounds(region);
        platform::sleep_for(deadline.nap(Deadline::poll_interval))) {
     deadline.check_interrupted(pager.path(), "the relay");
+    pager.log().catch_up();
     if (deadline.passed()) {
       fail_in_quorums_place(
           Errc::busy, files.path(),
@@ -56,6 +64,7 @@ void await_membership(const Pager& pager, const Location& location) {
 }
 
 RoleInfo role_of(const Log& log) {
+  log.catch_up();
   const Region& region = log.region();
   const NodeState& node = region->node;
   const NodeRecord record = node_record(region);

@@ -42,6 +42,7 @@ void share_out_retained(const Log& log, std::vector<Attachment>& attachments) {
 
 Stats Pager::stats() const {
   const Log& log = session_.log();
+  log.catch_up();
   const Region& region = log.region();
   const Counters& counters = region->counters;
   Stats stats;
@@ -102,8 +103,14 @@ std::vector<Attachment> Pager::attachments() const {
       if (holder == index) attachment.roles.emplace_back(role);
     }
   }
+  Attachment onlookers;
+  onlookers.roles = {"onlookers"};
   for (const OpenSnapshot& snapshot : find_snapshots(region, files().main_reader())) {
-    const auto owner = by_owner.find(region->slots[snapshot.slot % limits::slots_max].owner.load());
+    if (!snapshot.slot) {
+      add_snapshot(snapshot, onlookers);
+      continue;
+    }
+    const auto owner = by_owner.find(region->slots[*snapshot.slot].owner.load());
     if (owner != by_owner.end()) add_snapshot(snapshot, owner->second);
   }
   std::vector<Attachment> attachments;
@@ -111,6 +118,8 @@ std::vector<Attachment> Pager::attachments() const {
     if (!region.alive(owner)) continue;
     attachments.push_back(std::move(attachment));
   }
+  if (log().is_followed()) attachments.front().roles = {"onlooker"};
+  if (onlookers.snapshots != 0) attachments.push_back(std::move(onlookers));
   share_out_retained(log(), attachments);
   return attachments;
 }

@@ -1,7 +1,6 @@
 #include "shared/snapshots.h"
 
-#include <mutex>
-#include <utility>
+#include <algorithm>
 
 #include "base/hooks.h"
 
@@ -11,124 +10,83 @@ namespace {
 using platform::ByteRange;
 using platform::Nanos;
 
-constexpr Nanos quick_post_max = 50 * platform::microsecond;  // apart; beside more, a lock costs little
-constexpr uint64_t quick_posts_to_keep = 64;
-constexpr Nanos kept_for = 10 * platform::millisecond;
+constexpr int berths_to_try = 64;
 
-// Each slot has a range of bytes. The lock's length is the low bits of the position, plus one. Its start in that
+// There are as many berths as slots. The last byte of one is its claim.
+// The lock's length is the low bits of the position, plus one. Its start in that
 // range is the high bits, and above them the time, which wraps after 52 days.
 constexpr uint64_t first_lock_byte = uint64_t{3} << 60;
 constexpr int low_bits = 45;
 constexpr int high_bits = 64 - low_bits;
 constexpr int time_bits = low_bits - high_bits;
 constexpr int time_unit_bits = 26;
-constexpr uint64_t slot_bytes = uint64_t{2} << low_bits;
-static_assert(first_lock_byte + limits::slots_max * slot_bytes <= uint64_t{1} << 62);
+constexpr uint64_t berth_bytes = uint64_t{2} << low_bits;
+static_assert(first_lock_byte + limits::slots_max * berth_bytes <= uint64_t{1} << 62);
 
 constexpr uint64_t lowest(int bits, uint64_t value) {
   return value & ((uint64_t{1} << bits) - 1);
 }
 
-uint64_t first_byte_of(uint64_t slot) {
-  return first_lock_byte + slot * slot_bytes;
+uint64_t first_byte_of(uint64_t berth) {
+  return first_lock_byte + berth * berth_bytes;
 }
 
-ByteRange encode(uint32_t slot, LogPosition position, Nanos now) {
-  const uint64_t time = lowest(time_bits, now >> time_unit_bits);
-  return {first_byte_of(slot) + (time << high_bits | number_of(position) >> low_bits),
+ByteRange encode(uint32_t berth, LogPosition position, Nanos now) {
+  // With a time of 0 it could touch the claim on the berth before, and the kernel would join the two.
+  const uint64_t time = std::max<uint64_t>(lowest(time_bits, now >> time_unit_bits), 1);
+  return {first_byte_of(berth) + (time << high_bits | number_of(position) >> low_bits),
           lowest(low_bits, number_of(position)) + 1};
 }
 
 OpenSnapshot decode(ByteRange lock, Nanos now) {
   const uint64_t start = lock.offset - first_lock_byte;
   const uint64_t units = lowest(time_bits, (now >> time_unit_bits) - (start >> high_bits));
-  return {LogPosition{start << low_bits | (lock.size - 1)}, static_cast<uint32_t>(start / slot_bytes),
+  return {LogPosition{start << low_bits | (lock.size - 1)}, std::nullopt,
           static_cast<Nanos>(units << time_unit_bits)};
 }
 
 }  // namespace
 
-std::optional<Nanos> SnapshotLocks::unlock_idle() {
-  const std::lock_guard lock(mutex_);
-  bool all_idle = true;
-  for (SnapshotNotice* notice : notices_) all_idle &= notice->unlock_if_idle();
-  return all_idle ? std::nullopt : std::optional(kept_for);
-}
-
-SnapshotNotice::SnapshotNotice(const OwnSlot& slot, SnapshotLocks& locks)
-    : slot_(slot), locks_(locks.main_ != nullptr && sometimes("snapshot.by_lock") ? &locks : nullptr) {
-  if (locks_ == nullptr) return;
-  const std::lock_guard lock(locks_->mutex_);
-  locks_->notices_.push_back(this);
-}
-
-SnapshotNotice::~SnapshotNotice() {
-  if (locks_ == nullptr) return;
-  const std::lock_guard lock(locks_->mutex_);
-  std::erase(locks_->notices_, this);
-  try_unlock();
-}
-
-void SnapshotNotice::post(LogPosition position, bool reader) {
-  const Nanos now = platform::now();
-  if (locks_ != nullptr) {
-    withdraw();
-    if (reader && try_lock(position, now)) return;
+uint32_t SnapshotLocks::lock(LogPosition position) {
+  if (free_.empty()) {
+    free_.reserve(claimed_.size() + 1);
+    free_.push_back(claimed_.emplace_back(claim_berth()));
   }
-  slot_.check_not_lost();
-  slot_->snapshot.store(position);
-  slot_->snapshot_since.set(now);
-  stored_ = true;
+  const uint32_t berth = free_.back();
+  const ByteRange range = encode(berth, position, platform::now());
+  if (!main_.try_lock(range.offset, range.size, platform::LockKind::shared))
+    fail(Errc::busy, main_.path(), "another program has locked the file");
+  free_.pop_back();
+  return berth;
 }
 
-void SnapshotNotice::withdraw() noexcept {
-  if (std::exchange(stored_, false)) {
-    if (!slot_.is_lost()) slot_->snapshot.store(no_position);
-    return;
+// A berth whose lock stays is not used again.
+void SnapshotLocks::unlock(uint32_t berth) noexcept {
+  if (main_.errors().attempt("lock.snapshot", [&] { main_.unlock(first_byte_of(berth), berth_bytes - 1); }))
+    free_.push_back(berth);
+}
+
+// Of two who claim one berth, at least one sees the other. Under another program's lock on the whole file neither can, but
+// no session runs while that lasts, and they seldom draw the same.
+uint32_t SnapshotLocks::claim_berth() {
+  for (int tries = 0; tries < berths_to_try; ++tries) {
+    const uint32_t berth =
+        platform::random_u64() % (sometimes("snapshot.few_berths") ? tries + 2 : limits::slots_max);
+    if (std::ranges::count(claimed_, berth) != 0) continue;
+    const uint64_t claim = first_byte_of(berth + 1) - 1;
+    if (!main_.try_lock(claim, 1, platform::LockKind::shared))
+      fail(Errc::busy, main_.path(), "another program has locked the file");
+    const std::optional<ByteRange> other = main_.find_lock(first_byte_of(berth), berth_bytes);
+    if (!other || other->offset < first_lock_byte) return berth;
+    main_.unlock(claim, 1);
   }
-  if (locks_ == nullptr) return;
-  const std::lock_guard lock(mutex_);
-  if (!std::exchange(in_use_, false)) return;
-  const bool keeps = quick_posts_ >= quick_posts_to_keep || sometimes("snapshot.keeps_lock");
-  if (!keeps || !locks_->unlocker_.try_nudge()) try_unlock();
-}
-
-// It is exclusive, so that none can hide behind another. Two of one handle's would merge if they touched.
-bool SnapshotNotice::try_lock(LogPosition position, Nanos now) {
-  const std::lock_guard lock(mutex_);
-  quick_posts_ = now - std::exchange(posted_at_, now) < quick_post_max ? quick_posts_ + 1 : 0;
-  if (locked_ == position) {
-    reached("snapshot.lock_used_again");
-  } else if (try_unlock()) {
-    const ByteRange range = encode(slot_.index(), position, now);
-    locks_->main_->errors().attempt("lock.snapshot", [&] {
-      if (locks_->main_->try_lock(range.offset, range.size, platform::LockKind::exclusive))
-        locked_ = position;
-    });
-  } else {
-    return false;
-  }
-  return in_use_ = locked_ == position;
-}
-
-bool SnapshotNotice::try_unlock() noexcept {
-  if (locked_ == no_position) return true;
-  const bool done = locks_->main_->errors().attempt(
-      "lock.snapshot", [&] { locks_->main_->unlock(first_byte_of(slot_.index()), slot_bytes); });
-  locked_ = done ? no_position : last_position;
-  return done;
-}
-
-bool SnapshotNotice::unlock_if_idle() {
-  const std::lock_guard lock(mutex_);
-  if (platform::now() < posted_at_ + kept_for) return false;
-  if (!in_use_) try_unlock();
-  return true;
+  fail(Errc::limit_exceeded, main_.path(), "readers without write access have nearly ", limits::slots_max,
+       " snapshots open (limits::slots_max); close some");
 }
 
 // The kernel names any one lock in a range, so the search goes on at both sides of it.
-std::vector<OpenSnapshot> find_snapshots(const Region& region, const platform::File& onlooker,
-                                         LogPosition begin, LogPosition end) {
+std::vector<OpenSnapshot> find_snapshots(const Region& region, const platform::File& main, LogPosition begin,
+                                         LogPosition end) {
   const auto is_wanted = [&](LogPosition position) { return position >= begin && position < end; };
   const Nanos now = platform::now();
   std::vector<OpenSnapshot> found;
@@ -136,14 +94,14 @@ std::vector<OpenSnapshot> find_snapshots(const Region& region, const platform::F
     found.push_back({position, static_cast<uint32_t>(&slot - region->slots.data()),
                      now - static_cast<Nanos>(slot.snapshot_since.get())});
   });
-  for (std::vector<ByteRange> left{{first_lock_byte, limits::slots_max * slot_bytes}}; !left.empty();) {
+  for (std::vector<ByteRange> left{{first_lock_byte, limits::slots_max * berth_bytes}}; !left.empty();) {
     const ByteRange range = left.back();
     left.pop_back();
-    const std::optional<ByteRange> lock = onlooker.find_lock(range.offset, range.size);
+    const std::optional<ByteRange> lock = main.find_lock(range.offset, range.size);
     if (!lock) continue;
     reached("snapshot.lock_found");
     const bool is_ours =
-        lock->offset >= first_lock_byte;  // ours are exclusive, so another program's hides none
+        lock->offset >= first_lock_byte && (lock->end() - first_lock_byte) % berth_bytes != 0;
     if (const OpenSnapshot snapshot = decode(*lock, platform::now()); is_ours && is_wanted(snapshot.position))
       found.push_back(snapshot);
     if (lock->offset > range.offset) left.push_back({range.offset, lock->offset - range.offset});

@@ -86,7 +86,11 @@ Engine::WorkspacePtr Engine::begin(Mode mode, Start start) {
 }
 
 Engine::WorkspacePtr Engine::begin_snapshot() {
-  if (!awaits_relay(pager_.log().region())) return begin(Mode::reading, Start::durable);
+  if (!awaits_relay(pager_.log().region())) {
+    WorkspacePtr result = begin(Mode::reading, Start::durable);
+    // An onlooker finds out only now that the database has joined a quorum.
+    if (!pager_.log().is_followed() || !reads_latest(pager_)) return result;
+  }
   return begin_fresh(reads_latest(pager_) ? Freshness::latest() : Freshness::local());
 }
 
@@ -156,6 +160,7 @@ void Engine::await_read_durable(Lane& lane, LogPosition position, const Deadline
 }
 
 void check_position(const Pager& pager, LogPosition position) {
+  pager.log().catch_up();
   if (position <= pager.ordered()) return;
   fail(Errc::invalid_argument, pager.path(), "no commit has position ", position,
        "; use a ticket or a position that this database gave out");

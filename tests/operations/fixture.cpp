@@ -2,6 +2,7 @@
 
 #include <grp.h>
 #include <sched.h>
+#include <sys/fsuid.h>
 #include <sys/mount.h>
 #include <sys/prctl.h>
 #include <unistd.h>
@@ -11,6 +12,7 @@
 #include <random>
 
 #include "attach/handover.h"
+#include "base/scope_exit.h"
 #include "pager/pager.h"
 
 namespace wharf::test {
@@ -88,6 +90,18 @@ std::string memory_path(const std::string& path) {
   const platform::Holder holder =
       Handover(main, false).find_holder([](auto /*any*/) { return true; }).value();
   return concat("/proc/", holder.process, "/fd/", holder.descriptor);
+}
+
+// Root gives up its rights to files, on this thread alone. Any other user takes them away from the file.
+Database open_as_onlooker(const std::string& path, Options options) {
+  constexpr uid_t nobody = 65'534;
+  const bool is_root = geteuid() == 0;
+  const fs::perms mode = fs::status(path).permissions();
+  fs::permissions(fs::path(path).parent_path(), fs::perms{0055}, fs::perm_options::add);
+  is_root ? void(setfsuid(nobody)) : fs::permissions(path, mode & ~fs::perms{0222});
+  const ScopeExit undo([&]() noexcept { is_root ? void(setfsuid(0)) : fs::permissions(path, mode); });
+  options.read_only = true;
+  return Database::open(path, options);
 }
 
 void crash_after(const std::string& path, const Options& options,

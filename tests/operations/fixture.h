@@ -51,6 +51,9 @@ class BusyWriter {
 
 void await_commits(Database& database, uint64_t count);
 
+// A read-only handle that is refused write access to the files.
+Database open_as_onlooker(const std::string& path, Options options = {});
+
 // Whether this process may have mounts of its own, and may become another user.
 bool may_mount();
 bool may_change_user();

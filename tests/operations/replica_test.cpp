@@ -564,6 +564,47 @@ TEST_F(Nodes, ACopyReplacesAStandbyUnderItsReaders) {
   expect_same_pages();
 }
 
+TEST_F(Nodes, AnOnlookerSeesOnlyConfirmedCommitsAndGetsNoRound) {
+  start_quorum();
+  Database reader = open_as_onlooker(a_path_, node_options());
+  EXPECT_THAT([&] { return open_as_onlooker(a_path_).snapshot(); }, FailsWith(Errc::busy, "local read"));
+  a().put_deferred("undone", "1");
+  a().sync();
+  Snapshot old = reader.snapshot();
+  fail_over();
+  b().put_deferred("new", "2");
+  b().confirm_all();
+  a().follow(b());
+  a().confirm_all();
+  a().db.checkpoint();
+  EXPECT_EQ(contents_of(reader.snapshot())["t"], (Rows{{"first", "row"}, {"new", "2"}}));
+  EXPECT_EQ(reader.role().role, Role::standby);
+  caught([&] { EXPECT_EQ(contents_of(std::move(old))["t"], first_rows_); }, Errc::snapshot_expired);
+}
+
+TEST_F(Nodes, AnOnlookerTakesNoSnapshotInsideACopyAndMaySleepThroughItsEnd) {
+  start_lagging();
+  put_rows(a().db, "t", numbered_rows(200, 300));
+  a().sync();
+  const std::map<PageId, std::string> bodies = a().pages();
+  std::vector<replica::PageBody> pages;
+  pages.reserve(bodies.size());
+  for (const auto& [id, body] : bodies) pages.push_back({id, body});
+  Database reader = open_as_onlooker(b_path_, node_options(10ms));
+  b().relay.begin_copy();
+  b().relay.put_pages(pages);
+  b().sync();
+  EXPECT_THAT([&] { return reader.snapshot(); }, FailsWith(Errc::busy, "copying"));
+  b().relay.end_copy(a().relay.last());
+  for (uint64_t round = 0; round < 4; ++round) {
+    put_rows(a().db, "t", numbered_rows(200, 300, round + 1));
+    b().follow(a());
+    b().confirm_all();
+    b().db.checkpoint();
+  }
+  EXPECT_TRUE(contents_of(reader.snapshot())["t"] == a().rows());
+}
+
 TEST_F(Nodes, AConsumerGoesOnAtAStandbyAndThroughAFailover) {
   const auto next_key = [](Feed& feed) {
     return feed.next() ? std::string(feed.next_change()->key) : "none";

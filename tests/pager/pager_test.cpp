@@ -208,13 +208,14 @@ TEST_F(PagerTest, EveryAcknowledgedCommitSurvivesRepeatedCrashes) {
 
 TEST_F(PagerTest, AReaderWithoutWriteAccessSyncsTheTailBeforeServingIt) {
   commit_and_crash(5);
+  std::filesystem::remove(path_ + "-note");  // which proves that a flusher has synced it
   std::filesystem::permissions(dir_.path(), std::filesystem::perms{0755});
   std::filesystem::permissions(path_, std::filesystem::perms{0444});
   std::filesystem::permissions(path_ + "-commits", std::filesystem::perms{0444});
   const auto read_as_another_user = [&] {
     if (geteuid() == 0 && setuid(65534) != 0) _exit(2);
     bool synced = false;
-    instrumented::on_step([&](std::string_view step) { synced |= step == "recovery.before_rewrite"; });
+    instrumented::on_step([&](std::string_view step) { synced |= step == "onlooker.syncs_tail"; });
     Options options = tiny_options();
     options.read_only = true;
     Pager pager(path_, options);

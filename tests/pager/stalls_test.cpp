@@ -74,55 +74,6 @@ TEST(Stalls, UnderAKnownLimitAStintEndsBeforeThatStrikes) {
   EXPECT_TRUE(stint.is_over());
 }
 
-class StoresWait : public testing::Test {
- protected:
-  StoresWait() { instrumented::always_choose("snapshot.by_lock"); }
-  ~StoresWait() override { instrumented::always_choose(nullptr); }
-
-  const test::TempDir dir_;
-};
-
-TEST_F(StoresWait, AReaderStoresNothingAndKeepsItsSnapshot) {
-  Pager writer(dir_.file(), {}), reader(dir_.file(), {});
-  std::vector<Pager::LanePtr> lanes;
-  for (const char byte : {'a', 'b', 'c', 'd'}) lanes.push_back((byte == 'b' ? writer : reader).lane());
-  for (char byte = 'a'; const Pager::LanePtr& lane : lanes) {
-    commit_page(writer, first_user_page, byte++);
-    const Slot& slot = reader.log().region()->slots[lane->slot()];
-    const auto slot_bytes = [&] { return std::string(reinterpret_cast<const char*>(&slot), sizeof slot); };
-    const std::string before = slot_bytes();
-    lane->pin(Start::durable);
-    EXPECT_EQ(slot_bytes(), before);
-  }
-  commit_page(writer, first_user_page);
-  writer.checkpoint(writer.deadline());
-
-  std::string body(writer.body_bytes(), '\0');
-  for (char byte = 'a'; const Pager::LanePtr& lane : lanes) {
-    lane->read_into(first_user_page, body);
-    EXPECT_EQ(body.back(), byte++);
-  }
-  uint32_t reported = 0;
-  for (const Attachment& attachment : writer.attachments()) reported += attachment.snapshots;
-  EXPECT_EQ(reported, lanes.size());
-  lanes.clear();
-  EXPECT_FALSE(writer.has_snapshot_before(last_position));
-}
-
-TEST_F(StoresWait, ALockThatIsKeptBetweenSnapshotsGoesOnceTheLaneIsIdle) {
-  Pager pager(dir_.file(), {});
-  commit_page(pager, first_user_page);
-  const std::unique_ptr<Lane> lane = pager.cold_lane();
-  instrumented::always_choose("snapshot.keeps_lock");
-  for (int round = 0; round < 2; ++round) {
-    lane->pin(Start::durable);
-    EXPECT_TRUE(pager.has_snapshot_before(last_position));
-    lane->unpin();
-  }
-  const Deadline deadline = pager.deadline();
-  while (pager.has_snapshot_before(last_position)) ASSERT_FALSE(deadline.passed());
-}
-
 TEST(Stalls, HandlesThatStartTogetherMarkTheFileOnce) {
   const test::TempDir dir;
   const auto commit_stopping_at = [&](std::string_view stop) {

@@ -1,4 +1,4 @@
-// A reader with no write access relies on its lock, which some mounts keep from the writers.
+// A reader with no write access relies on its snapshots' locks, which some mounts keep from the writers.
 #include <sys/mount.h>
 
 #include "base/fail.h"
@@ -47,10 +47,23 @@ TEST_F(UnseenWriters, OneThatComesLaterEndsNewSnapshotsAndWaits) {
   on_an_overlay([] {
     Database reader = open_reader();
     const Position after = reader.snapshot().position();
-    put_rows(open_writer(), "u", {});
+    const Database writer = open_writer();
+    put_rows(writer, "u", {});
     const auto was_changed = FailsWith(Errc::incompatible, "was changed by a writer");
     EXPECT_THAT([&] { return reader.snapshot(); }, was_changed);
     EXPECT_THAT([&] { return wait_for_commit(reader, after, {}); }, was_changed);
+  });
+}
+
+TEST_F(UnseenWriters, OneThatHasComeAndGoneEndsOnlyTheSnapshotsThatItCouldNotSee) {
+  on_an_overlay([] {
+    put_rows(open_writer(), "t", {{"key", "old"}});
+    Database reader = open_reader();
+    Snapshot held = reader.snapshot();
+    put_rows(open_writer(), "t", {{"key", "new"}});
+    EXPECT_EQ(contents_of(reader.snapshot())["t"]["key"], "new");
+    EXPECT_THAT([&] { return held.get(held.find_table("t").value(), "key"); },
+                FailsWith(Errc::snapshot_expired));
   });
 }
 

@@ -115,6 +115,7 @@ Plan random_plan(uint64_t seed, const std::string& focus) {
   plan.sync_time = random.pick({10, 100, 100, 2000}) * microsecond;
   plan.unusual_one_in = random.pick({0, 3, 10, 50});
   plan.split_one_in = random.pick({0, 2, 8});
+  plan.barred_one_in = plan.seed % 3;
   plan.copy_one_in = plan.seed % 4 == 0 ? 1 : 0;
   static const std::vector<std::string> focuses = focus_names();
   static const std::vector<std::string> scenarios = scenario_names();

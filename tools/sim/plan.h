@@ -110,7 +110,8 @@ struct Plan {
   uint32_t containers = 1;
   int threads_max = 1;  // clients on each handle
   uint32_t read_only_one_in = 0;
-  bool thin_disk = false;         // every sync that fails lacks space, and every reader then works alone
+  uint32_t barred_one_in = 0;  // of those handles, which may not write the database's files
+  bool thin_disk = false;      // every sync that fails lacks space, and every reader then becomes an onlooker
   uint32_t interrupt_one_in = 0;  // times that the engine asks Options::interrupted
   int rounds = 1;
   int actions_per_round = 100;

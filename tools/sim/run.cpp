@@ -114,7 +114,8 @@ class Director {
     const Tick called = world_.history.tick();
     Process& process = world_.scheduler.process();
     process.opening = true;
-    process.asked_to_read_alone = options.read_alone_if_full;
+    process.is_barred = read_only && world_.random.one_in(plan_.barred_one_in);
+    process.looks_on = process.is_barred || options.read_alone_if_full;
     try {
       handle = {Database::open(database_path, options), read_only, called};
       created_ = true;
@@ -122,7 +123,7 @@ class Director {
       require_excuse(world_, error, attempt);
     }
     process.opening = false;
-    if (!handle) process.may_read_alone = false;
+    process.looks_on = handle && Database::State::engine_behind(handle->database).pager().log().is_followed();
     process.attached = handle.has_value();
     process.attached_at = world_.now();
     return handle;
@@ -133,13 +134,13 @@ class Director {
     world_.trace("closes");
     world_.scheduler.process().attached = false;
     handle.reset();
-    const bool may_be_alone = std::exchange(world_.scheduler.process().may_read_alone, false);
+    const bool looked_on = std::exchange(world_.scheduler.process().looks_on, false);
     const Injector& injector = world_.injector;
     const Process& process = world_.scheduler.process();
     const bool cut_short = process.interrupted_at >= start ||
                            (process.paused_until >= start && world_.now() - start >= patient_timeout);
     const bool disturbed = cut_short || injector.killed_since(start) || injector.io_error_since(start) ||
-                           injector.disk_full_since(start) || plan_.impatient() || may_be_alone;
+                           injector.disk_full_since(start) || plan_.impatient() || looked_on;
     if (disturbed) last_disturbed_close_ = world_.now();
     main_file_is_whole_ = !world_.files.in_use() && last_disturbed_close_ < start;
     // After a failed write-back, the closed mark may no longer be known to be durable.

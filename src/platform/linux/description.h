@@ -59,6 +59,7 @@ class Description {
     spares_locks_ = true;
   }  // so that they end with the last reference, and not with this one
   void allow_new_identity() { identity_may_change_ = true; }  // then only its flags show that it is ours
+  bool turn_into(const Description& other);  // and so they do after this. False with errno set
 
   // A daemon may close every descriptor, and its next files then get the same numbers. These throw Errc::io
   // if that has happened to this one.
@@ -80,6 +81,7 @@ class Description {
 
   int descriptor_ = -1;
   int flags_ = 0;
+  std::atomic<int> later_flags_ = -1;  // once it has begun to turn into another
   bool spares_locks_ = false;
   FileIdentity identity_;
   const InChild in_child_ = InChild::closed;

@@ -11,7 +11,7 @@ struct alignas(128) HistoryState {
   Atomic<uint64_t> epoch;        // this session's tag
   Atomic<uint64_t> first_epoch;  // the tag of commit 0
   AtomicLogPoint inherited;      // where the last epoch before this session ends
-  // The end of the log as the session found it. It is earlier only if a disk that has turned read-only cannot say
+  // The end of the log as the session found it. An onlooker's is earlier if a disk that has turned read-only cannot say
   // whether it has the last records.
   AtomicLogPoint certain;
 };

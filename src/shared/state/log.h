@@ -36,6 +36,8 @@ struct alignas(128) ResetState {
   // page that was last checked here or earlier must be read again. It is raised before the record is ordered.
   Atomic<LogPosition> forgotten_at;
   Atomic<Generation> reusable_below;
+  // Only in an onlooker's memory, where it stands for the session's floor. It is raised after the root that it goes with.
+  Atomic<LogPosition> followed_floor;
   RootState root;
   // The log may be damaged in this generation or an earlier one: in both copies, or in at least one. Anyone raises
   // them. See log/damage.h.

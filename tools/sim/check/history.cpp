@@ -87,6 +87,20 @@ Record& History::begin(int process, std::optional<Position> snapshot) {
                                       .began = ++clock_});
 }
 
+Record& History::begin_for_onlooker(int process, Position snapshot) {
+  size_t its_epoch = epoch();
+  while (its_epoch != 0 && !(recovered_ends_.contains(its_epoch) && recovered_ends_[its_epoch] <= snapshot))
+    its_epoch = parents_[its_epoch];
+  Record& record = begin(process, snapshot);
+  acknowledge_to_onlooker(record.epoch = its_epoch, snapshot);
+  return record;
+}
+
+void History::acknowledge_to_onlooker(size_t its_epoch, Position position) {
+  Position& known = its_epoch == epoch() ? seen_by_onlookers_ : durable_by_epoch_[its_epoch];
+  known = std::max(known, position);
+}
+
 void History::call_commit(Record& record) {
   record.outcome = Record::undetermined;
   record.position_floor = highest_known_;
@@ -130,6 +144,7 @@ void History::settle(const Record& reader, Tick opened, Tick called) {
 }
 
 void History::begin_epoch_after(size_t parent, Position durable) {
+  acknowledge(std::exchange(seen_by_onlookers_, 0));
   in_doubt_.clear();
   numbers_.clear();
   disclosed_ = nullptr;

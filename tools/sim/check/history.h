@@ -102,6 +102,10 @@ class History {
   Position durable() const { return durable_by_epoch_.back(); }
 
   Record& begin(int process, std::optional<Position> snapshot);
+  // An onlooker outlasts epochs, so its snapshot may be of an earlier one. It may see a commit before
+  // the members do, but no recovery may take that back.
+  Record& begin_for_onlooker(int process, Position snapshot);
+  void acknowledge_to_onlooker(size_t its_epoch, Position position);
   void call_commit(Record& record);
   void end_commit(Record& record, Record::Outcome outcome, Position position = 0);
   void acknowledge(Position position);
@@ -114,8 +118,9 @@ class History {
   // A read must settle each commit that was left in doubt before its handle was `opened`, or else before it was
   // `called`, by its own process or by a death.
   void settle(const Record& reader, Tick opened, Tick called);
-  void begin_epoch() { begin_epoch_after(epoch(), durable()); }
+  void begin_epoch() { begin_epoch_after(epoch(), std::max(durable(), seen_by_onlookers_)); }
   void begin_epoch_after(size_t parent, Position durable);
+  void note_recovered_end(Position end) { recovered_ends_[epoch()] = end; }
   bool descends_from(size_t earlier_epoch) const;
   // Notes the number of the last commit at a position of this epoch. False unless numbers rise with positions, and a
   // commit that ends there has a number of its own.
@@ -139,7 +144,9 @@ class History {
   std::map<Position, std::pair<uint64_t, bool>> numbers_;  // in this epoch
   std::vector<size_t> parents_{0};
   std::vector<Position> durable_by_epoch_{0};
+  std::map<size_t, Position> recovered_ends_;  // of the epochs whose recovery finished
   Position highest_known_ = 0;
+  Position seen_by_onlookers_ = 0;  // in this epoch
   const Record* disclosed_ = nullptr;
   Tick clock_ = 0;
 };

@@ -39,6 +39,10 @@ uint64_t bytes_between(const SharedState& state, LogPosition begin, LogPosition 
 
 }  // namespace
 
+uint64_t head_of_log(const StoredFile& shared_file) {
+  return number_of(peek_position(state_of(shared_file).log.head));
+}
+
 uint64_t backlog_bytes(const StoredFile& shared_file) {
   const SharedState& state = state_of(shared_file);
   return bytes_between(state, peek_position(state.reset.horizon), peek_position(state.log.head));

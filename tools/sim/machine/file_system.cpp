@@ -85,17 +85,6 @@ std::optional<platform::ByteRange> FileSystem::blocker(int descriptor, uint64_t 
   return platform::ByteRange{found->begin, found->end - found->begin};
 }
 
-std::vector<const Process*> FileSystem::sharers(int descriptor, uint64_t offset) {
-  std::vector<const Process*> owners;
-  for (const Lock& lock : locks_) {
-    if (lock.inode == description(descriptor).inode && lock.kind == LockKind::shared &&
-        lock.begin <= offset && offset < lock.end) {
-      owners.push_back(description(lock.descriptor).owner);
-    }
-  }
-  return owners;
-}
-
 bool FileSystem::locks_exclusively(const Process& owner, std::string_view suffix) {
   return std::ranges::any_of(locks_, [&](const Lock& lock) {
     return lock.kind == LockKind::exclusive && lock.begin < platform::Door::proof_bytes.offset &&

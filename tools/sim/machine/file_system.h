@@ -58,8 +58,6 @@ class FileSystem {
   void unlock(int descriptor, uint64_t offset, uint64_t size);
   std::optional<platform::ByteRange> blocker(int descriptor, uint64_t offset, uint64_t size,
                                              platform::LockKind kind);
-  // Those whose shared locks cover that byte of the descriptor's file.
-  std::vector<const Process*> sharers(int descriptor, uint64_t offset);
   // On a file so named. The locks that only show who has the shared memory do not count.
   bool locks_exclusively(const Process& owner, std::string_view suffix);
   // The owner and the first byte of each lock that starts in that range.

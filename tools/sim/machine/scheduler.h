@@ -36,13 +36,12 @@ struct Process {
   // Set by the workload, to tell whether a pause may hold others up.
   int exclusive_transactions = 0;
   bool opening = false;
-  bool asked_to_read_alone = false;
-  bool attached = false;  // from the end of an open to the start of the close
+  bool is_barred = false;  // from writing the database's files
+  bool looks_on = false;   // its handle is an onlooker
+  bool attached = false;   // from the end of an open to the start of the close
   Nanos attached_at = 0;
 
   // Set by its system calls.
-  bool may_read_alone = false;   // it asked to, and then one failed for lack of space while it opened
-  Nanos met_lone_reader_at = 0;  // when it last ran into the lock of such a process
   Nanos sync_lacked_space_at = 0;
   Nanos found_all_paused_at = 0;  // all who had the shared memory, and in other containers
   std::vector<int> memories;      // the descriptors by which it has mapped the database's shared state

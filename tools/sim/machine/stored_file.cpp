@@ -134,6 +134,16 @@ void StoredFile::fail_write_back(Random& random) {
   for (auto& [sector, unsynced] : unsynced_) unsynced.dirty = false;
 }
 
+bool StoredFile::failed_to_store(uint64_t offset, uint64_t size) const {
+  for (uint64_t at = offset; at < offset + size; ++at) {
+    const auto found = unsynced_.find(at / sector_bytes);
+    if (found != unsynced_.end() && !found->second.dirty &&
+        found->second.earlier.front()[at % sector_bytes] != data_[at])
+      return true;
+  }
+  return false;
+}
+
 bool StoredFile::evict(Random& random) {
   const uint64_t kept_one_in = random.pick({0, 2});
   return 0 != std::erase_if(unsynced_, [&](const auto& entry) {

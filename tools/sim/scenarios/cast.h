@@ -11,6 +11,7 @@ using Scenarios = std::map<std::string, void (*)(Plan&)>;
 
 Scenarios opening_scenarios();
 Scenarios handover_scenarios();
+Scenarios onlookers_scenarios();
 Scenarios naming_scenarios();
 Scenarios log_scenarios();
 Scenarios zeroing_scenarios();

@@ -200,43 +200,15 @@ void reader_on_full_disk(Plan& plan) {
   plan.script = {{.step = "read.mid_copy"}, {.step = "open.first", .fault = Fault::fill_disk}};
 }
 
-// A reader that works alone rests on a closed mark whose sync failed. It works alone because its own sync of
+// An onlooker rests on a closed mark whose sync failed. It is one because its own sync of
 // that mark, as a first opener, failed too, for lack of space.
 void reader_after_failed_close(Plan& plan) {
   cast(plan, {1, 8, 4}, {{update, 1}, {read, 1}, {reopen, 2}});
-  plan.read_only_one_in = 2;
-  plan.script = {{.step = "close.before_mark", .fault = Fault::fail_sync},
-                 {.step = "open.first", .fault = Fault::fail_sync},
-                 {.step = "read.mid_copy", .fault = Fault::drop_cache}};
-}
-
-// The same with two readers. The mark is evicted after one has read it, and before the other
-// does.
-void two_lone_readers(Plan& plan) {
-  cast(plan, {3, 12, 8}, {{update, 1}, {read, 4}, {reopen, 1}});
   plan.thin_disk = true;
   plan.read_only_one_in = 2;
   plan.script = {{.step = "close.before_mark", .fault = Fault::fail_sync},
                  {.step = "open.first", .fault = Fault::fail_sync},
-                 {.step = "open.cannot_share", .fault = Fault::pause},
-                 {.step = "open.first", .fault = Fault::fail_sync},
-                 {.step = "open.alone"},
-                 {.step = "open.first", .fault = Fault::wake},
-                 {.step = "open.alone", .fault = Fault::drop_cache}};
-}
-
-// The one who has read the mark sleeps until the other has read what the eviction left.
-void sleeping_lone_reader(Plan& plan) {
-  two_lone_readers(plan);
-  plan.rounds = 4;
-  plan.script = {{.step = "close.before_mark", .fault = Fault::fail_sync},
-                 {.step = "open.first", .fault = Fault::fail_sync},
-                 {.step = "open.cannot_share", .fault = Fault::stall_thread},
-                 {.step = "open.first", .fault = Fault::fail_sync},
-                 {.step = "open.alone"},
-                 {.step = "open.first", .fault = Fault::pause},
-                 {.step = "open.alone", .fault = Fault::drop_cache},
-                 {.step = "open.first", .fault = Fault::wake}};
+                 {.step = "read.mid_copy", .fault = Fault::drop_cache}};
 }
 
 // Only a log that has outgrown its working set is trimmed. The trimmer sleeps until its segment is in use
@@ -276,8 +248,6 @@ Scenarios opening_scenarios() {
       {"remover-beside-opener", remover_beside_opener},
       {"reader-on-full-disk", reader_on_full_disk},
       {"reader-after-failed-close", reader_after_failed_close},
-      {"two-lone-readers", two_lone_readers},
-      {"sleeping-lone-reader", sleeping_lone_reader},
       {"slow-trim", slow_trim},
   };
 }

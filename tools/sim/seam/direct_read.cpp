@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include "platform/file.h"
 #include "world.h"
 
@@ -8,10 +10,15 @@ bool File::try_sync() const {
   return true;
 }
 
-// Only a reader that may not write the log asks, and the simulator has one user.
-bool File::is_on_disk(uint64_t /*offset*/, ByteSpan /*bytes*/) const {
-  sim::World::current().violate("read ", path_, " past the page cache, which is not simulated");
-  return false;
+// A direct read first writes back what is dirty.
+bool File::is_on_disk(uint64_t offset, ByteSpan bytes) const {
+  sim::World& world = sim::World::current();
+  world.step(sim::Step::call);
+  sim::StoredFile& file = world.files.description(descriptor_).inode->file;
+  file.sync();
+  return offset + bytes.size() <= file.size() &&
+         std::equal(bytes.begin(), bytes.end(), file.data() + offset) &&
+         !file.failed_to_store(offset, bytes.size());
 }
 
 }  // namespace wharf::platform

@@ -32,7 +32,7 @@ void check_mapped(World& world, const void* address, size_t size) {
 
 void check_log_cap(World& world) {
   const sim::StoredFile* const memory = world.memory_of(world.scheduler.process());
-  if (memory == nullptr || world.scheduler.process().may_read_alone) return;  // it may be outside the session
+  if (memory == nullptr) return;
   const uint64_t backlog = sim::backlog_bytes(*memory);
   const uint64_t cap = world.plan.options.log_bytes_max / log_copies;
   if (backlog > cap) world.violate("the log holds ", backlog, " bytes, and its cap is ", cap);
@@ -69,6 +69,10 @@ void reached(const char* step) {
   world.trace("  ", step);
   // A process that is attached already is opening the standby.
   if (step == recovery_step && !world.scheduler.process().attached) world.history.begin_epoch();
+  if (std::string_view(step) == "open.recovered" && !world.scheduler.process().attached) {
+    if (const sim::StoredFile* const memory = world.memory_of(world.scheduler.process()))
+      world.history.note_recovered_end(sim::head_of_log(*memory));
+  }
   if (step == flush_step) check_log_cap(world);
   if (std::string_view(step) == "commit.after_order") world.has_ordered_a_commit = true;
   world.progress.at_step(step);

@@ -30,7 +30,9 @@ void Client::run() {
   while (world_.actions_left > 0) {
     Action action = in_doubt ? Action::read_everything : world_.plan.actions.draw(random);
     if (!in_doubt) --world_.actions_left;
-    if (action == Action::reopen) break;
+    const bool looks_on = world_.scheduler.process().looks_on;
+    if (action == Action::reopen && (!looks_on || random.one_in(8))) break;  // so that it outlasts sessions
+    if (looks_on && action == Action::follow_feed) action = Action::read;
     if (handle_.read_only && !only_reads(action)) action = Action::read;
     const bool succeeded = perform(action);
     in_doubt = !succeeded && attempt_.record != nullptr && attempt_.record->outcome == Record::undetermined;
@@ -100,7 +102,8 @@ void Client::dispatch(Action action) {
       return database_.checkpoint();
     case Action::inspect:
       if (database_.attachments().empty()) world_.violate("an open handle is not among the attachments");
-      if (const Position known = world_.history.durable(); database_.stats().durable < known) {
+      if (const Position known = world_.history.durable();
+          database_.stats().durable < known && !world_.scheduler.process().looks_on) {
         world_.violate("stats has a durable position below ", position_text(known));
       }
       if (database_.stats().backlog_bytes > world_.plan.options.log_bytes_max / log_copies) {
@@ -139,6 +142,12 @@ Position Client::floor_for_writing() const {
 
 Record& Client::begin_record(const Snapshot& snapshot, Position floor, bool is_durable) {
   const Position position = snapshot.position();
+  // An onlooker's position may lie before records that change nothing. It must then have read what `floor` holds.
+  if (const Process& process = world_.scheduler.process(); process.looks_on) {
+    attempt_.record = &world_.history.begin_for_onlooker(process.id, std::max(position, floor));
+    world_.trace("T", attempt_.record->id, " looks on at ", position_text(position));
+    return *attempt_.record;
+  }
   Record& record = world_.history.begin(world_.scheduler.process().id, position);
   attempt_.record = &record;
   if (world_.settings.trace) world_.trace("T", record.id, " begins at ", position_text(position));
@@ -386,7 +395,8 @@ void Client::ask_about_any_ticket() {
   const Ticket asked =
       is_whole && is_inherited && wrote ? Ticket{record.position, record.token} : Ticket{record.token};
   try {
-    if (world_.random.one_in(2)) {
+    // An onlooker would wait for a lost commit for as long as there is a session.
+    if (world_.random.one_in(2) && !world_.scheduler.process().looks_on) {
       database_.wait(asked);
     } else if (!poll(asked, record.position)) {
       return;
@@ -400,6 +410,8 @@ void Client::ask_about_any_ticket() {
     return;
   }
   world_.trace("T", record.id, "'s ticket is confirmed");
+  if (is_inherited && world_.scheduler.process().looks_on)
+    return history.acknowledge_to_onlooker(record.epoch, wrote ? record.position : 0);
   if (is_inherited && wrote) return history.acknowledge_ticket(record);
   // The token of a transaction that wrote nothing stands for the commits that it saw, and not for its position.
   for (const Record& seen : history.records()) {

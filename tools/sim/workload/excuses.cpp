@@ -14,10 +14,12 @@ bool may_time_out(const World& world, const Attempt& attempt) {
          world.injector.io_error_since(attempt.start);
 }
 
-// A reader that works alone must have been in the way almost to the end of the wait. The rest is for a first
-// opener who recovers once it has gone.
-bool kept_out_by_lone_reader(const World& world, const Attempt& attempt) {
-  return world.scheduler.process().met_lone_reader_at >= attempt.start + patient_timeout * 9 / 10;
+// An onlooker cannot write again what the disk has failed to store, so that lasts until a writer does.
+bool onlooker_met_unstored_bytes(const World& world, const Error& error) {
+  const std::string_view text = error.what();
+  return world.scheduler.process().looks_on && world.injector.has_had_io_error() &&
+         (text.find("the disk failed to store") != std::string_view::npos ||
+          text.ends_with("failure of sync"));
 }
 
 // Only a call that writes, on a handle that came once the compaction had found itself alone, and only if someone
@@ -36,11 +38,11 @@ bool compaction_met_leaks(const World& world, const Error& error, const Attempt&
 bool excused(const World& world, const Error& error, const Attempt& attempt) {
   const Injector& injector = world.injector;
   const bool interrupted = world.scheduler.process().interrupted_at >= attempt.start;
+  if (onlooker_met_unstored_bytes(world, error)) return true;
   switch (error.code()) {
     case Errc::busy:
       return may_time_out(world, attempt) || injector.disk_full_since(attempt.start) ||
              (attempt.opening && injector.recovery_paused_since(attempt.start)) ||
-             (attempt.opening && kept_out_by_lone_reader(world, attempt)) ||
              world.scheduler.process().found_all_paused_at >= attempt.start ||
              (attempt.may_wait_for_exclusive && injector.exclusive_paused_since(attempt.start)) ||
              held_up_by_truncate(world, attempt);

@@ -29,6 +29,8 @@ bool unless(Errc code, std::string_view text, const std::function<void()>& work)
 }  // namespace
 
 Record& Operations::note_durable_snapshot(Position position, Position floor) {
+  if (const Process& process = world_.scheduler.process(); process.looks_on)
+    return world_.history.begin_for_onlooker(process.id, std::max(position, floor));
   if (position < floor) {
     world_.violate("an operation saw ", position_text(position), ", after ", position_text(floor),
                    " had returned");
@@ -212,7 +214,7 @@ void Operations::wait_for_change() {
   }
   if (change.kind == Change::Kind::possible) return;
   require_unchanged(record, change ? change.position - 1 : change.position);
-  if (change && !world_.history.overlapped(record))
+  if (change && record.epoch == world_.history.epoch() && !world_.history.overlapped(record))
     world_.violate("watcher ", record.id, " woke for no change");
 }
 

@@ -1,0 +1,189 @@
+// Readers without write access, beside writers.
+#include "base/fail.h"
+#include "operations/fixture.h"
+
+namespace wharf::test {
+namespace {
+
+using namespace std::chrono_literals;
+
+class Onlooker : public testing::Test {
+ protected:
+  Onlooker() { put_rows(writer(), "t", first_); }
+
+  Database writer() const { return Database::open(path_, tiny_options()); }
+  Database onlooker(std::chrono::nanoseconds timeout = 30s) const {
+    return open_as_onlooker(path_, {.timeout = timeout, .geometry = Geometry::tiny()});
+  }
+  static Rows rows_in(Snapshot snapshot) { return contents_of(std::move(snapshot))["t"]; }
+  // Often enough that the log's segments and the main file's blocks are all reused.
+  static Rows overwrite_often(Database database) {
+    Rows rows;
+    for (uint64_t round = 1; round <= 30; ++round) {
+      put_rows(database, "t", rows = numbered_rows(100, 200, round));
+      if (round % 3 == 0) database.checkpoint();
+    }
+    return rows;
+  }
+
+  TempDir dir_;
+  std::string path_ = dir_.file();
+  Rows first_ = numbered_rows(100, 200);
+};
+
+TEST_F(Onlooker, SeesEachCommitOfWritersThatComeAndGo) {
+  Database reader = onlooker();
+  const Table table = reader.table("t");
+  for (int session = 0; session < 4; ++session) {
+    Database database = writer();
+    for (int commit = 0; commit < 3; ++commit) {
+      const std::string value = concat(session, " ", commit);
+      put_rows(database, "t", {{"latest", value}});
+      EXPECT_EQ(reader.snapshot().get(table, "latest"), value);
+      EXPECT_EQ(reader.snapshot().point(), database.snapshot().point());
+    }
+  }
+}
+
+TEST_F(Onlooker, KeepsItsSnapshotsThroughResetsClosesAndCrashes) {
+  Database reader = onlooker();
+  Snapshot of_closed_file = reader.snapshot();
+  std::optional<Database> database = writer();
+  const Rows second = numbered_rows(100, 200, 77);
+  put_rows(*database, "t", second);
+  Snapshot of_log = reader.snapshot();
+  overwrite_often(*database);
+  database.reset();
+  crash_after(path_, tiny_options(), [](Database& dying) { overwrite_often(dying); });
+  const Rows last = overwrite_often(writer());
+  EXPECT_TRUE(rows_in(std::move(of_log)) == second);
+  EXPECT_TRUE(rows_in(std::move(of_closed_file)) == first_);
+  EXPECT_TRUE(rows_in(reader.snapshot()) == last);
+}
+
+TEST_F(Onlooker, ThatIsPausedAtAnyStepHoldsUpNoOpenCommitOrClose) {
+  for (const char* step :
+       {"onlooker.has_header", "onlooker.has_survey", "onlooker.before_lock", "read.mid_copy"}) {
+    crash_after(path_, tiny_options(), [&](Database& dying) { put_rows(dying, "t", first_); });
+    const auto paused = stop_child_at(step, [&] {
+      const Rows rows = rows_in(onlooker().snapshot());
+      EXPECT_TRUE(rows == first_ || rows == numbered_rows(100, 200, 30)) << step;
+    });
+    Database database = writer();
+    overwrite_often(database);
+    database.close();
+    EXPECT_FALSE(fs::exists(path_ + "-commits"));
+    paused->resume();
+    EXPECT_TRUE(paused->succeeds());
+  }
+}
+
+TEST_F(Onlooker, ReadsChecksAndBacksUpBesideBusyWritersFromSeveralThreads) {
+  const BusyWriter one(path_, tiny_options(), 1), other(path_, tiny_options(), 2);
+  Database reader = onlooker();
+  ASSERT_TRUE(eventually([&] { return reader.snapshot().point().number > 20; }));
+  std::thread second([&] {
+    for (int read = 0; read < 100; ++read) BusyWriter::expect_balanced(contents_of(reader.snapshot()));
+  });
+  std::string chain;
+  uint64_t since = 0;
+  for (int round = 0; round < 5; ++round) {
+    since =
+        backup(reader, [&](Bytes bytes) { chain += bytes; }, {.since = since, .pace = full_speed}).next_since;
+    EXPECT_THAT(check(reader, full_speed).damage, testing::IsEmpty());
+  }
+  second.join();
+  write_file(dir_.file("chain"), chain);
+  restore({dir_.file("chain")}, dir_.file("restored"));
+  BusyWriter::expect_balanced(contents_of(dir_.file("restored")));
+}
+
+// A flusher that was paused can write an old note over a newer one.
+TEST_F(Onlooker, IsNotStaleThoughTheNoteIsBehindOrGone) {
+  Database database = writer(), reader = onlooker();
+  put_rows(database, "t", {{"key", "old"}});
+  const std::string old_note = read_file(path_ + "-note");
+  put_rows(database, "t", {{"key", "new"}});
+  overwrite(path_ + "-note", 0, old_note);
+  EXPECT_EQ(rows_in(reader.snapshot())["key"], "new");
+  fs::remove(path_ + "-note");
+  put_rows(database, "t", {{"key", "newest"}});
+  EXPECT_EQ(rows_in(reader.snapshot())["key"], "newest");
+}
+
+TEST_F(Onlooker, WaitsForNoPausedFlusherOrFirstOpener) {
+  for (const char* step : {"open.recovering", "flush.before_sync"}) {
+    const auto paused = stop_child_at(step, [&] { put_rows(writer(), "u", {}); });
+    EXPECT_TRUE(rows_in(onlooker().snapshot()) == first_);
+  }
+}
+
+TEST_F(Onlooker, CallsNoCommitLostWhileAWriterMayStillFlushIt) {
+  const Shared<Point> before;
+  const auto paused = stop_child_at("commit.after_order", [&] {
+    Database database = writer();
+    *before = database.snapshot().point();
+    put_rows(database, "t", {{"key", "in doubt"}});
+  });
+  Database reader = onlooker(20ms);
+  const Point next{before->epoch, before->number + 1};
+  EXPECT_TRUE(reader.holds(*before));
+  EXPECT_THAT([&] { return reader.holds(next); }, FailsWith(Errc::busy));
+  EXPECT_THAT([&] { return reader.snapshot(Freshness::latest()); }, FailsWith(Errc::busy, "in doubt"));
+  paused->kill();
+  EXPECT_TRUE(eventually([&] { return !caught([&] { EXPECT_FALSE(reader.holds(next)); }, Errc::busy); }));
+  EXPECT_TRUE(rows_in(reader.snapshot(Freshness::latest())) == first_);
+}
+
+TEST_F(Onlooker, ConfirmsTicketsAndHearsOfChanges) {
+  Database reader = onlooker(), database = writer();
+  const Table table = reader.table("t");
+  const Position before = reader.snapshot().position();
+  std::thread waiter([&] { EXPECT_TRUE(wait_for_change(reader, table, {"key", "kez"}, before, 60s)); });
+  const Ticket ticket = database.update_deferred([&](Transaction& writes) { writes.put(table, "key", "v"); });
+  reader.wait(ticket);
+  EXPECT_EQ(reader.snapshot().get(table, "key"), "v");
+  waiter.join();
+}
+
+TEST_F(Onlooker, ItsSnapshotsShowInTheWritersReports) {
+  Database database = writer();
+  const Snapshot snapshot = onlooker().snapshot();
+  const Attachment listed = database.attachments().back();
+  EXPECT_THAT(listed.roles, testing::ElementsAre("onlookers"));
+  EXPECT_EQ(listed.snapshots, 1U);
+  EXPECT_EQ(listed.oldest_snapshot, snapshot.position());
+}
+
+TEST_F(Onlooker, HoldsUpNoRestoreAndIsThenToldToOpenAgain) {
+  Database reader = onlooker();
+  backup(reader, fs::path(dir_.file("backup")));
+  restore({dir_.file("backup")}, path_, {.replace = true});
+  EXPECT_THAT([&] { return reader.snapshot(); }, FailsWith(Errc::incompatible, "was replaced"));
+}
+
+TEST_F(Onlooker, IsToldOfAnOlderCopyThatIsPutBack) {
+  const std::string copy = read_file(path_);
+  put_rows(writer(), "t", {{"key", "later"}});
+  Database reader = onlooker();
+  overwrite(path_, 0, copy);
+  EXPECT_THAT([&] { return reader.snapshot(); }, FailsWith(Errc::incompatible, "overwritten"));
+}
+
+// The copy's history has by then passed the one that the reader knows.
+TEST_F(Onlooker, NeverAnswersFromAHistoryThatACopyHasReplaced) {
+  const std::string copy = read_file(path_);
+  for (int session = 0; session < 8; ++session) put_rows(writer(), "t", {{"key", concat("lost", session)}});
+  Database reader = onlooker();
+  const Table table = reader.table("t");
+  ASSERT_EQ(reader.snapshot().get(table, "key"), "lost7");
+  write_file(path_, copy);
+  {
+    const Database database = writer();
+    for (int commit = 0; commit < 20; ++commit) put_rows(database, "t", {{"key", concat("new", commit)}});
+  }
+  caught([&] { EXPECT_EQ(reader.snapshot().get(table, "key"), "new19"); }, Errc::incompatible);
+}
+
+}  // namespace
+}  // namespace wharf::test

@@ -1,0 +1,65 @@
+// Readers without write access, who follow the files.
+#include "scenarios/cast.h"
+
+namespace wharf::sim {
+namespace {
+
+using enum Action;
+
+// They hold snapshots of all ages beside frequent checkpoints, and sleep just before they lock one.
+void onlookers(Plan& plan) {
+  cast(plan, {4, 1, 300}, {{update, 8}, {hold_snapshot, 6}, {checkpoint, 3}, {read, 1}, {reopen, 1}});
+  plan.read_only_one_in = 2;
+  plan.barred_one_in = 1;
+  plan.keys = 60;
+  plan.value_bytes_max = 60;
+  plan.operations_max = 4;
+  plan.unusual_one_in = 1;
+  plan.choices = {"sweep.lets_runs_grow", "snapshot.few_berths"};
+  plan.script = {{.step = "onlooker.before_lock", .fault = Fault::stall_thread, .one_in = 3},
+                 {.step = "read.mid_copy", .fault = Fault::stall_thread, .one_in = 20}};
+}
+
+// They watch keys, and so hold positions that the log has already passed.
+void watching_onlookers(Plan& plan) {
+  onlookers(plan);
+  plan.keys = 6;
+  plan.actions.set({{update, 8}, {checkpoint, 3}, {wait_for_change, 6}, {hold_snapshot, 3}, {reopen, 1}});
+  plan.script = {{.step = "onlooker.holds_late", .fault = Fault::stall_thread, .one_in = 2}};
+}
+
+// They sleep in the middle of a look, while sessions end and others begin.
+void sleeping_onlookers(Plan& plan) {
+  cast(plan, {2, 3, 120},
+       {{update, 4}, {hold_snapshot, 2}, {read, 1}, {reopen, 2}, {back_up, 1}, {restore, 1}});
+  plan.read_only_one_in = 3;
+  plan.barred_one_in = 1;
+  open_generations_often(plan);
+  plan.script = {{.step = "onlooker.has_header", .fault = Fault::pause, .one_in = 3, .delay_max = 40},
+                 {.step = "close.before_mark", .fault = Fault::stall_thread, .delay_max = 40},
+                 {.step = "onlooker.has_survey", .fault = Fault::pause, .one_in = 3, .delay_max = 40}};
+}
+
+// They meet records whose flusher has died, and which the disk may fail to store.
+void onlookers_at_the_tail(Plan& plan) {
+  cast(plan, {3, 8, 30}, {{update, 4}, {update_deferred, 2}, {read, 2}, {reopen, 1}}, Ending::cut_power);
+  plan.read_only_one_in = 2;
+  plan.barred_one_in = 1;
+  plan.script = {{.step = "flush.before_sync", .fault = Fault::pause, .one_in = 3},
+                 {.step = "onlooker.syncs_tail"},
+                 {.step = "onlooker.has_header", .fault = Fault::cut_power},
+                 {.step = "flush.before_note", .fault = Fault::pause, .one_in = 3},
+                 {.step = "flush.before_sync", .fault = Fault::kill, .one_in = 3},
+                 {.step = "onlooker.syncs_tail", .fault = Fault::fail_write_back}};
+}
+
+}  // namespace
+
+Scenarios onlookers_scenarios() {
+  return {{"onlookers", onlookers},
+          {"watching-onlookers", watching_onlookers},
+          {"sleeping-onlookers", sleeping_onlookers},
+          {"onlookers-at-the-tail", onlookers_at_the_tail}};
+}
+
+}  // namespace wharf::sim
