@@ -57,6 +57,7 @@ void Catalog::refresh(PageReader& pages) {
   fed_.clear();
   shapes_.clear();
   recent_ = {};
+  named_.clear();
   table_of_commit_count_.reset();
   stamp_ = stamp;
 }
@@ -73,6 +74,15 @@ uint64_t Catalog::table_named(PageReader& pages, Bytes name) const {
     if (const auto stored = find_copy(pages, set.names_root, name)) return parse_table_id(pages, *stored);
   }
   return tree::find_table_id(pages, name).value_or(0);
+}
+
+uint64_t Catalog::known_table_named(PageReader& pages, Bytes name) {
+  constexpr size_t names_max = 32;
+  for (const auto& [known, table] : named_) {
+    if (known == name) return table;
+  }
+  if (named_.size() == names_max) named_.clear();
+  return named_.emplace_back(name, table_named(pages, name)).second;
 }
 
 uint64_t Catalog::table_of_commit_count(PageReader& pages) {

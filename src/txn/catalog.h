@@ -43,6 +43,7 @@ class Catalog {
     return found;
   }
   uint64_t table_named(PageReader& pages, Bytes name) const;  // 0 if there is none
+  uint64_t known_table_named(PageReader& pages, Bytes name);   // the same, and it remembers the last few names
   std::string name_of(PageReader& pages, uint64_t table) const;
   std::vector<std::string> names(PageReader& pages) const;  // in order
   uint64_t table_count(PageReader& pages) const;
@@ -66,6 +67,7 @@ class Catalog {
   PublishedSets published_;
   std::unordered_map<uint64_t, Shape> shapes_;
   std::array<Recent, 64> recent_;
+  std::vector<std::pair<std::string, uint64_t>> named_;
   std::optional<uint64_t> table_of_commit_count_;
   bool has_feed_ = false;
   uint64_t feed_settings_version_ = 0;

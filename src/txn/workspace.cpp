@@ -200,7 +200,7 @@ std::optional<Table> Workspace::find_table(Bytes name) {
   if (const auto written = writes_->names().find(name); written != writes_->names().end()) {
     table = written->second;
   } else {
-    table = catalog_->table_named(*lane_, name);
+    table = catalog_->known_table_named(*lane_, name);
     if (notes_reads()) reads_.add_name(name, table);
   }
   return table == 0 ? std::nullopt : std::optional(Table{table});
