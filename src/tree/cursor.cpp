@@ -22,8 +22,9 @@ void prefetch_children(PageReader& pages, const Node& parent, uint32_t begin, ui
 
 Found find(PageReader& pages, PageId root, std::string_view key) {
   HeldNode at = read_node(pages, root);
-  while (!at.node.is_leaf()) at.skim_child(pages, at.node.child_index(key));
-  const Place place = at.node.search(key);
+  SearchGuide* guide = nullptr;
+  while (!at.node.is_leaf()) guide = at.skim_child(pages, at.node.child_index(key, guide));
+  const Place place = at.node.search(key, guide);
   if (!place.exact) return {std::move(at.page), std::nullopt};
   return {std::move(at.page), at.node.value(place.index)};
 }

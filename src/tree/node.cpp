@@ -41,8 +41,7 @@ int Node::compare(uint32_t index, std::string_view key) const {
 }
 
 // The first and the number of the pointers to search. Cells are mostly in order, so theirs are asked for at once too.
-std::pair<size_t, size_t> Node::narrow_by_guide(uint32_t head) const {
-  SearchGuide& guide = *guide_;
+std::pair<size_t, size_t> Node::narrow_by_guide(uint32_t head, SearchGuide& guide) const {
   const auto edge = [&](uint32_t part) {
     return (count_ * part + SearchGuide::parts - 1) / SearchGuide::parts;
   };
@@ -62,7 +61,7 @@ std::pair<size_t, size_t> Node::narrow_by_guide(uint32_t head) const {
 }
 
 // An eight-way search. Its probes do not wait for each other's cache misses, and no branch depends on them.
-uint32_t Node::count_heads_below(uint32_t head) const {
+uint32_t Node::count_heads_below(uint32_t head, SearchGuide* guide) const {
   constexpr size_t ways = 8;
   const char* heads = body_ + pointer_offset(0) + offsetof(CellPointer, head);
   const auto is_below = [&](size_t index) -> size_t {
@@ -70,9 +69,9 @@ uint32_t Node::count_heads_below(uint32_t head) const {
   };
   // The lowest branches are too many to stay in the processor's cache.
   const bool is_guided =
-      guide_ != nullptr && (count_ >= 4 * SearchGuide::parts || sometimes("tree.guides_search"));
+      guide != nullptr && (count_ >= 4 * SearchGuide::parts || sometimes("tree.guides_search"));
   if (level_ == 1 && !is_guided) preload(heads, count_ * sizeof(CellPointer));
-  auto [low, size] = is_guided ? narrow_by_guide(head) : std::pair<size_t, size_t>(0, count_);
+  auto [low, size] = is_guided ? narrow_by_guide(head, *guide) : std::pair<size_t, size_t>(0, count_);
   while (size >= ways) {
     const size_t part = size / ways;
     size_t parts_below = 0;
@@ -86,14 +85,14 @@ uint32_t Node::count_heads_below(uint32_t head) const {
   return below;
 }
 
-Place Node::search(std::string_view key) const {
+Place Node::search(std::string_view key, SearchGuide* guide) const {
   if (const int order = prefix().compare(key.substr(0, prefix_bytes_)); order != 0 || count_ == 0) {
-    return {order > 0 ? 0 : count_, false};
+    return {order > 0 ? 0 : count(), false};
   }
   key.remove_prefix(prefix_bytes_);
   const uint32_t head = head_of(key);
 
-  uint32_t low = count_heads_below(head);
+  uint32_t low = count_heads_below(head, guide);
 
   // Few keys share a head as a rule, so gallop from the first that may.
   uint32_t high = count_;

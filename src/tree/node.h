@@ -131,9 +131,7 @@ class Node {
   Node() = default;
   Node(const PageReader& pages, PageId id, const char* body) { look_at(pages, id, body); }
 
-  void look_at(const PageReader& pages, PageId id, const char* body, PartialPage* rest = nullptr,
-               SearchGuide* guide = nullptr) {
-    guide_ = guide;
+  void look_at(const PageReader& pages, PageId id, const char* body, PartialPage* rest = nullptr) {
     rest_ = rest;
     need(0, sizeof(NodeHeader));
     pages_ = &pages;
@@ -164,7 +162,7 @@ class Node {
   uint32_t free_bytes() const { return header().cells_start - pointer_offset(count_) + header().dead_bytes; }
   uint32_t used_bytes() const { return capacity() - free_bytes(); }
 
-  Place search(std::string_view key) const;
+  Place search(std::string_view key, SearchGuide* guide = nullptr) const;
   // Negative, zero or positive as the key at `index` is less than, equal to or greater than `key`.
   int compare(uint32_t index, std::string_view key) const;
 
@@ -202,8 +200,8 @@ class Node {
     return id;
   }
 
-  uint32_t child_index(std::string_view key) const {
-    const Place place = search(key);
+  uint32_t child_index(std::string_view key, SearchGuide* guide = nullptr) const {
+    const Place place = search(key, guide);
     return place.index + (place.exact ? 1 : 0);
   }
 
@@ -223,20 +221,19 @@ class Node {
     return {body_ + offset, size};
   }
   std::string_view rest(CellPointer of) const { return bytes_at(of.offset, rest_bytes(of.suffix_bytes)); }
-  std::pair<size_t, size_t> narrow_by_guide(uint32_t head) const;
-  uint32_t count_heads_below(uint32_t head) const;
+  std::pair<size_t, size_t> narrow_by_guide(uint32_t head, SearchGuide& guide) const;
+  uint32_t count_heads_below(uint32_t head, SearchGuide* guide) const;
   int compare_suffix(CellPointer stored, uint32_t head, std::string_view suffix) const;
   void take_paged_part(Value& value) const;
 
   const PageReader* pages_;
   const char* body_;
   PartialPage* rest_;
-  SearchGuide* guide_;
   PageId id_;
-  uint32_t body_bytes_;
-  uint32_t count_;
-  uint32_t prefix_bytes_;
-  uint32_t level_;
+  uint16_t body_bytes_;
+  uint16_t count_;
+  uint16_t prefix_bytes_;
+  uint16_t level_;
 };
 
 // A node with the reference that keeps it in memory. A descent moves one from page to page in place, since
@@ -255,13 +252,15 @@ struct HeldNode {
   }
 
   // Moves to a child of its own, which is then of no use after another page has been read. Bytes that it gave are.
-  void skim_child(PageReader& pages, uint32_t index) {
+  // Returns its guide, if it has one.
+  SearchGuide* skim_child(PageReader& pages, uint32_t index) {
     const uint32_t parent_level = node.level();
     const PageId id = node.child(index);
     SkimmedPage child = pages.skim(id);
     page = std::move(child.page);
-    node.look_at(pages, id, page.body(), child.rest, child.guide);
+    node.look_at(pages, id, page.body(), child.rest);
     check_level(parent_level);
+    return child.guide;
   }
 
   void check_level(uint32_t parent_level) const {

@@ -43,7 +43,7 @@ class Catalog {
     return found;
   }
   uint64_t table_named(PageReader& pages, Bytes name) const;  // 0 if there is none
-  uint64_t known_table_named(PageReader& pages, Bytes name);   // the same, and it remembers the last few names
+  uint64_t known_table_named(PageReader& pages, Bytes name);  // the same, and it remembers the last few names
   std::string name_of(PageReader& pages, uint64_t table) const;
   std::vector<std::string> names(PageReader& pages) const;  // in order
   uint64_t table_count(PageReader& pages) const;
