@@ -290,6 +290,10 @@ int run(int argument_count, char** arguments) {
   };
   CLI::App app("", program);
   try {
+    if (argument_count > 0 && std::string_view(arguments[0]) == spare_program) {
+      run_spare(std::span(arguments, argument_count), log_line);
+      return success;
+    }
     app.set_version_flag("--version", "wharf-relay " WHARF_VERSION);
     int result = success;
     std::optional<ClusterCommands> commands;

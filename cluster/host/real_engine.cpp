@@ -45,7 +45,8 @@ void RealEngine::open() {
   location.is_for_relay = true;
   database_ = Database::State::open(location, options_.handle);
   database_id_ = glance_at(*database_).database;
-  replica_.emplace(pager());
+  replica_.emplace(pager(), options_.is_spare);
+  if (options_.is_spare) return;
   if (replica_->has_quorum() || read_quorum_file(location.path, &pager().files().main()))
     join_quorum(database_id_);
   if (receiver().is_whole() && replica_->is_copying()) install_copy();
@@ -184,6 +185,7 @@ std::vector<Commit> RealEngine::read_commits(uint64_t after, size_t bytes_max) c
 
 void RealEngine::append(std::span<const Commit> commits) {
   if (!has_history()) throw Refused("it sent commits to a host that needs a copy");
+  before_following_();
   std::vector<replica::Shipped> shipped;
   shipped.reserve(commits.size());
   for (const Commit& commit : commits) shipped.push_back({place_of(commit.point), commit.bytes});
@@ -198,6 +200,7 @@ void RealEngine::append(std::span<const Commit> commits) {
 
 void RealEngine::undo_to(uint64_t number) {
   if (!has_quorum()) throw Parted(last());
+  before_following_();
   refusing([&] { replica_.value().undo_to(number); });
 }
 
@@ -239,6 +242,7 @@ CopyWish RealEngine::copy_wish() const {
 }
 
 void RealEngine::write_copy(const CopyPart& part) {
+  before_following_();
   if (take_part(part) && !replica_) open();
 }
 

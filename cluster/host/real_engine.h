@@ -12,6 +12,7 @@ struct EngineOptions {
   std::optional<uint64_t> log_keep_bytes;  // by default a quarter of the database, from 256 MiB to 8 GiB
   uint64_t copy_bytes_per_second = 0;      // 0 is no limit
   Options handle;                          // for the database
+  bool is_spare = false;                   // see Replica
 };
 
 // An Error that a peer's message meets becomes Refused, so that the link is closed and the work tried again.
@@ -23,6 +24,8 @@ class RealEngine final : public Engine {
   // A thread calls `ring` whenever a part of a copy is ready, from now until `stop_ringing`.
   void start_ringing(std::function<void()> ring, CopyServer::Log log);
   void stop_ringing() { copies_.reset(); }
+  // It is called each time before the database takes anything from another host.
+  void before_following(std::function<void()> call) { before_following_ = std::move(call); }
   // As Replica::await_news. Any thread may call it, once there is a database.
   uint32_t await_news(uint32_t seen, Time longest) const;
   // Call it about once a second. Throws Error or Refused.
@@ -61,6 +64,7 @@ class RealEngine final : public Engine {
   Point begin_epoch(uint64_t epoch) override;
   void allow_writes(bool allowed) override;
   bool allows_writes() const override { return is_draining_ || (replica_ && replica_->confirms_alone()); }
+  bool takes_writes() const override { return replica_ && replica_->takes_writes(); }
   std::optional<CopyPart> read_copy(const Name& standby, const CopyWish& wish, size_t bytes_max) override;
   CopyWish copy_wish() const override;
   void write_copy(const CopyPart& part) override;
@@ -91,6 +95,7 @@ class RealEngine final : public Engine {
   std::optional<uint64_t> log_keep_bytes_;
   bool has_quorum_ = false;
   bool is_draining_ = false;
+  std::function<void()> before_following_ = [] {};
   std::function<void()> ring_;
   CopyServer::Log log_;
 };

@@ -14,16 +14,6 @@ constexpr Time watch_nap = std::chrono::milliseconds(100);
 constexpr Time lagging_batch_gap = std::chrono::milliseconds(1);
 constexpr Time enrol_gap = std::chrono::milliseconds(500);
 
-// Without etcd no safety rests on a link's timeout, so a standby may be busy for longer.
-Settings settings_for(const ServiceOptions& options, bool has_etcd) {
-  return {.silence = options.silence,
-          .link_timeout = has_etcd ? 2 * options.silence : std::chrono::seconds(5),
-          .absence = 10 * options.silence,
-          .batch_gap = has_etcd ? Time() : lagging_batch_gap,
-          .message_bytes = 1 << 20,
-          .window_bytes = 8 << 20};
-}
-
 RelayOptions options_for_database(RelayOptions options, const std::string& database) {
   options.database = database;
   options.page_format = page_format();
@@ -54,11 +44,21 @@ Home locked_home(const ServiceOptions& options) {
 RelayOptions relay_options(const ServiceOptions& given, const RealEngine& engine) {
   RelayOptions options = options_for_database(given.relay, engine.database_id());
   options.etcd = {};
-  options.settings = settings_for(given, false);
+  options.settings = settings_for(given.silence, false);
   return options;
 }
 
 }  // namespace
+
+// Without etcd no safety rests on a link's timeout, so a standby may be busy for longer.
+Settings settings_for(Time silence, bool has_etcd) {
+  return {.silence = silence,
+          .link_timeout = has_etcd ? 2 * silence : std::chrono::seconds(5),
+          .absence = 10 * silence,
+          .batch_gap = has_etcd ? Time() : lagging_batch_gap,
+          .message_bytes = 1 << 20,
+          .window_bytes = 8 << 20};
+}
 
 Service::Service(ServiceOptions options)
     : options_(std::move(options)),
@@ -66,7 +66,9 @@ Service::Service(ServiceOptions options)
       engine_(home_.database(), home_.directory(), options_.engine),
       relay_(relay_options(options_, engine_), engine_),
       desk_(home_),
-      observer_(home_, engine_, relay_) {
+      observer_(home_, engine_, relay_),
+      spare_(home_.database()) {
+  engine_.before_following([this] { spare_.end(); });
   EtcdOptions& etcd = options_.relay.etcd;
   const std::optional<Enrolment> saved = Enrolment::read(home_);
   if (saved && etcd.endpoints.empty()) etcd.endpoints = saved->etcd.endpoints;
@@ -98,7 +100,7 @@ void Service::enrol_if_due(Time now) {
   if (!enrolment_ || enrolment_->database.empty() || now < enrol_at_) return;
   const ScopeExit wait([&]() noexcept { enrol_at_ = steady_now() + enrol_gap; });
   enrol(home_, *enrolment_, options_.duty, engine_.last());
-  relay_.use_etcd(enrolment_->etcd, settings_for(options_, true));
+  relay_.use_etcd(enrolment_->etcd, settings_for(options_.silence, true));
   last_trouble_.clear();
 }
 
@@ -136,6 +138,7 @@ void Service::run() {
     put_up_with([&] { desk_.serve(std::bind_front(&Service::answer, this), now); });
     put_up_with([&] { enrol_if_due(now); });
     put_up_with([&] { yield_to_a_later_primary(); });
+    put_up_with([&] { spare_.tend(relay_, now); });
     if (now < tend_at) continue;
     tend_at = now + tend_gap;
     if (engine_.has_lost_database())

@@ -4,6 +4,7 @@
 #include "host/desk.h"
 #include "host/enrolment.h"
 #include "host/observer.h"
+#include "host/spare_process.h"
 
 namespace wharf::cluster {
 
@@ -14,6 +15,8 @@ struct ServiceOptions {
   Duty duty = Duty::vote;
   Time silence = Settings().silence;
 };
+
+Settings settings_for(Time silence, bool has_etcd);
 
 class Service {
  public:
@@ -43,6 +46,7 @@ class Service {
   Relay relay_;
   Desk desk_;
   Observer observer_;
+  SpareProcess spare_;
   std::mutex mutex_;            // for all of this object, while `run` runs
   std::exception_ptr failure_;  // of the thread that watches the engine
   Time enrol_at_{};

@@ -35,6 +35,8 @@ auto fields(Value& v) {
   if constexpr (Is<Value, Ack>) return std::tie(v.epoch, v.round, v.matched, v.synced, v.read_ticket, v.sure);
   if constexpr (Is<Value, WantCopy>) return std::tie(v.epoch, v.wish);
   if constexpr (Is<Value, Copy>) return std::tie(v.epoch, v.part);
+  if constexpr (Is<Value, Voter>) return std::tie(v.name, v.address);
+  if constexpr (Is<Value, Commission>) return std::tie(v.session, v.first, v.voters, v.proven);
   if constexpr (Is<Value, Refusal>) return std::tie(v.cause, v.has_parted);
 }
 
@@ -52,9 +54,10 @@ class Encoder {
     put(static_cast<Length>(text.size()));
     stream_ += text;
   }
-  void put(const std::vector<Commit>& commits) {
-    put(static_cast<Length>(commits.size()));
-    for (const Commit& commit : commits) put(commit);
+  template <class Item>
+  void put(const std::vector<Item>& items) {
+    put(static_cast<Length>(items.size()));
+    for (const Item& item : items) put(item);
   }
   void put(const Struct auto& value) {
     std::apply([this](const auto&... field) { (this->put(field), ...); }, fields(value));
@@ -99,8 +102,9 @@ class Decoder {
     flag = byte == 1;
   }
   void get(std::string& text) { text = take(next<Length>()); }
-  void get(std::vector<Commit>& commits) {
-    for (auto left = next<Length>(); left > 0; --left) commits.push_back(next<Commit>());
+  template <class Item>
+  void get(std::vector<Item>& items) {
+    for (auto left = next<Length>(); left > 0; --left) items.push_back(next<Item>());
   }
   void get(Struct auto& value) {
     std::apply([this](auto&... field) { (this->get(field), ...); }, fields(value));
@@ -171,7 +175,7 @@ void check_greeting(const Greeting& ours, const Greeting& theirs) {
   if (theirs.from == ours.from && theirs.address == ours.address)
     throw ReachedItself("it has this node's own name and address");
   if (theirs.from == ours.from) throw Refused("its name is this node's own; give one of them another --name");
-  check_name(theirs.from);
+  check_name(host_of(theirs.from));
   if (ours.to.empty()) {
     if (theirs.to != the_primary) expect("it wants to reach", theirs.to, ours.from);
   } else if (ours.to != the_primary) {

@@ -29,6 +29,10 @@ RelayOptions checked(RelayOptions options) {
   return options;
 }
 
+Descriptor make_bell() {
+  return {eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "make an eventfd"};
+}
+
 }  // namespace
 
 Time steady_now() {
@@ -47,7 +51,7 @@ Relay::Relay(RelayOptions options, Engine& engine)
       engine_(engine),
       tls_(read_key_file(options_.key_file)),
       listener_(listen_on(options_.listen)),
-      bell_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "make an eventfd") {
+      bell_(make_bell()) {
   std::signal(SIGPIPE, SIG_IGN);
   if (options_.etcd.endpoints.empty()) {
     participant_ = &fixed_.emplace(options_.name, options_.settings, engine);
@@ -55,6 +59,16 @@ Relay::Relay(RelayOptions options, Engine& engine)
   } else {
     use_etcd(options_.etcd, options_.settings);
   }
+}
+
+Relay::Relay(RelayOptions options, Engine& engine, Descriptor to_relay)
+    : options_(checked(std::move(options))),
+      engine_(engine),
+      tls_(read_key_file(options_.key_file)),
+      bell_(make_bell()) {
+  std::signal(SIGPIPE, SIG_IGN);
+  participant_ = &spare_.emplace(host_of(options_.name), options_.settings, engine);
+  add_link(std::move(to_relay), {}, {});
 }
 
 void Relay::await_etcd() {
@@ -91,11 +105,16 @@ void Relay::step() {
   const auto needs_loop = [](const Link& link) {
     return link.is_closed || link.connection.stream().awaits_room();
   };
-  if (output.etcd || output.has_more || std::ranges::any_of(links_, needs_loop)) ring();
+  if (output.etcd || output.step_within || std::ranges::any_of(links_, needs_loop)) ring();
 }
 
 void Relay::ring() {
   if (eventfd_write(bell_.number(), 1) != 0) refuse_with_errno("wake the relay");
+}
+
+void Relay::link_to_spare(Descriptor socket) {
+  add_link(std::move(socket), spare_of(options_.name), {});
+  attempt(links_.back(), [&] { read(links_.back()); });  // which begins the handshake
 }
 
 std::string Relay::address_of(const Name& peer) const {
@@ -104,7 +123,7 @@ std::string Relay::address_of(const Name& peer) const {
 }
 
 void Relay::wait(std::unique_lock<std::mutex>* lock) {
-  std::vector<pollfd> waits{{bell_.number(), POLLIN, 0}, {listener_.number(), POLLIN, 0}};
+  std::vector<pollfd> waits{{bell_.number(), POLLIN, 0}, {listener_ ? listener_->number() : -1, POLLIN, 0}};
   if (steady_now() < accept_at_) waits.back().events = 0;
   for (const Link& link : links_) {
     const TlsStream& stream = link.connection.stream();
@@ -122,8 +141,8 @@ void Relay::wait(std::unique_lock<std::mutex>* lock) {
 }
 
 void Relay::wait_for(std::span<pollfd> waits, std::unique_lock<std::mutex>* lock) {
-  const bool is_busy = has_more_ || std::ranges::any_of(links_, &Link::has_more);
-  const Time tick = is_busy ? Time() : options_.settings.tick();
+  const bool is_busy = std::ranges::any_of(links_, &Link::has_more);
+  const Time tick = is_busy ? Time() : step_within_.value_or(options_.settings.tick());
   const auto milliseconds = static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(tick).count());
   const bool asks_etcd = etcd_ && etcd_->is_asking();
   if (lock != nullptr) lock->unlock();
@@ -137,7 +156,7 @@ void Relay::wait_for(std::span<pollfd> waits, std::unique_lock<std::mutex>* lock
 
 void Relay::accept() try {
   if (!has_callers_) return;
-  if (auto socket = accept_from(listener_)) add_link(std::move(*socket), {}, {});
+  if (auto socket = accept_from(listener_.value())) add_link(std::move(*socket), {}, {});
   // The oldest makes way, so that idle strangers cannot keep a member out.
   const auto is_stranger = [](const Link& link) { return link.peer.empty(); };
   if (std::ranges::count_if(links_, is_stranger) <= strangers_max) return;
@@ -159,6 +178,8 @@ void Relay::dial_peers() {
       const auto has_it = [&](const auto& member) { return member.second.address == failure.first; };
       return std::ranges::none_of(elected_->record().members, has_it);
     });
+  } else if (spare_) {
+    for (const Voter& voter : spare_->voters_to_dial()) dial(voter.name, voter.address);
   } else if (fixed_.value().wants_primary()) {
     for (const std::string& address : options_.join) dial(the_primary, address);
   } else {
@@ -227,7 +248,9 @@ bool Relay::is_of_our_kind(const Link& link, const Greeting& theirs) {
     invitation_ = theirs;
     return false;
   }
-  if (elected_ && theirs.etcd.empty()) throw Refused("it has not yet taken up etcd");
+  if (elected_ && theirs.etcd.empty() && !is_spare(theirs.from))
+    throw Refused("it has not yet taken up etcd");
+  if (fixed_ && is_spare(theirs.from)) return false;
   if (fixed_ && awaits_etcd_) throw Refused("it does not use etcd");
   if (link.peer == the_primary && !theirs.leads) throw Refused("'" + theirs.from + "' is not the primary");
   return true;
@@ -253,7 +276,7 @@ void Relay::admit(Link& link, const Greeting& theirs) {
 }
 
 void Relay::carry_out(const Output& output) {
-  has_more_ = output.has_more;
+  step_within_ = output.step_within;
   for (const auto& each : output.messages) {
     Link* link = link_to(each.first);
     if (link == nullptr) continue;

@@ -11,6 +11,7 @@
 #include "net/etcd.h"
 #include "protocol/fixed_node.h"
 #include "protocol/node.h"
+#include "protocol/spare.h"
 
 namespace wharf::cluster {
 
@@ -33,6 +34,8 @@ class Relay {
  public:
   // Throws Refused for a bad option. From now on the process ignores SIGPIPE.
   Relay(RelayOptions options, Engine& engine);
+  // For a spare, which does not listen. The socket's other end was given to its relay's `link_to_spare`.
+  Relay(RelayOptions options, Engine& engine, Descriptor to_relay);
 
   // Waits for something to happen, for one tick at most, and deals with it. Trouble with a peer or with etcd is
   // logged and tried again. Whatever else the engine throws is passed on, and the relay must then be destroyed.
@@ -55,8 +58,12 @@ class Relay {
   // The greeting of another host that the operator has made the primary, while this one is that too.
   std::optional<Greeting> take_rival() { return std::exchange(rival_, std::nullopt); }
 
+  void link_to_spare(Descriptor socket);
+  bool has_its_relay() const { return !std::ranges::all_of(links_, &Link::was_dialled); }
+
   void log(const std::string& line);  // unless it has done so lately
 
+  const RelayOptions& options() const { return options_; }
   const Record* record() const { return elected_ ? &elected_->record() : nullptr; }
   const Participant& node() const { return *participant_; }
   bool has_somewhere_to_join() const { return !options_.join.empty(); }
@@ -100,11 +107,12 @@ class Relay {
   Engine& engine_;
   TlsContext tls_;
   std::optional<Etcd> etcd_;
-  Descriptor listener_;
+  std::optional<Descriptor> listener_;
   Descriptor bell_;
-  // One of these two is made last, so that a second relay that cannot listen does not stop the first one's writers.
+  // One of these is made last, so that a second relay that cannot listen does not stop the first one's writers.
   std::optional<Node> elected_;
   std::optional<FixedNode> fixed_;
+  std::optional<Spare> spare_;
   Participant* participant_ = nullptr;
   bool awaits_etcd_ = false;
   std::optional<Greeting> invitation_;
@@ -113,7 +121,7 @@ class Relay {
   Dialer dialer_;
   std::list<Link> links_;
   std::map<std::string, std::string> failures_;
-  bool has_more_ = false;  // to send
+  std::optional<Time> step_within_;
   bool has_callers_ = false;
   Time accept_at_{};
   Time dial_at_{};

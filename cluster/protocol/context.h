@@ -49,8 +49,13 @@ struct Output {
   std::vector<std::pair<Name, Message>> messages;
   Names hang_ups;
   std::optional<EtcdRequest> etcd;
-  std::vector<std::string> notes;  // for the operator
-  bool has_more = false;           // so the host should step again without waiting
+  std::vector<std::string> notes;   // for the operator
+  std::optional<Time> step_within;  // if a tick would be too long to wait
+
+  void forget(const Name& peer) {
+    std::erase_if(messages, [&](const auto& each) { return each.first == peer; });
+    hang_ups.erase(peer);
+  }
 };
 
 struct Context {

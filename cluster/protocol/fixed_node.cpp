@@ -20,8 +20,7 @@ void FixedNode::connected(const Name& peer, Time now) {
 
 void FixedNode::disconnected(const Name& peer) {
   close_link(peer);
-  std::erase_if(output_.messages, [&](const auto& each) { return each.first == peer; });
-  output_.hang_ups.erase(peer);
+  output_.forget(peer);
 }
 
 void FixedNode::receive(const Name& peer, const Message& message, Time now) {

@@ -24,6 +24,7 @@ void Follower::receive(const Context& context, const Append& append) {
   check_order(append);
   Engine& engine = context.engine;
   heard_at_ = context.now;
+  pass_confirmed(engine);
   owes_round_ = owes_round_ || append.is_awaited || (append.commits.empty() && append.after != matched_);
   round_ = std::max(round_, append.round);
   primary_confirmed_ = std::max(primary_confirmed_, append.confirmed);
@@ -36,11 +37,7 @@ void Follower::receive(const Context& context, const Append& append) {
   std::span<const Commit> rest = append.commits;
   while (!rest.empty() && advance_to(engine, rest.front().point)) rest = rest.subspan(1);
   if (rest.empty()) return;
-  // The engine confirms by itself what a sender had confirmed, and such commits may since have left its log.
-  if (const Point confirmed = engine.confirmed(); confirmed.number > matched_.number) {
-    matched_ = confirmed;
-    return;
-  }
+  if (pass_confirmed(engine)) return;
   if (const Point last = engine.last(); last.number > matched_.number) {
     context.note("rewinding from " + to_string(last) + " to " + to_string(matched_));
     engine.undo_to(matched_.number);
@@ -51,6 +48,7 @@ void Follower::receive(const Context& context, const Append& append) {
 
 void Follower::receive(const Context& context, const CopyPart& part) {
   Engine& engine = context.engine;
+  pass_confirmed(engine);
   // A copy of what is already here would cut off the commits that follow it.
   if (advance_to(engine, part.at.point)) return;
   const CopyCursor cursor = engine.copy_wish().at;
@@ -74,6 +72,7 @@ bool Follower::has_caught_up(const Engine& engine) const {
 
 void Follower::step(const Context& context, bool sure, bool linked) {
   Engine& engine = context.engine;
+  pass_confirmed(engine);
   engine.confirm(std::min(primary_confirmed_, synced(engine)));
   reads_.reach(engine.confirmed().number);
   engine.release_reads(reads_.released());
@@ -109,6 +108,15 @@ bool Follower::is_worth_sending(const Context& context, const Ack& ack) const {
 
 uint64_t Follower::synced(const Engine& engine) const {
   return std::min(matched_.number, engine.durable());
+}
+
+// The engine confirms by itself what a sender had confirmed, and the primary's spare sends commits too. Those may since have
+// left the log. Says whether there were any.
+bool Follower::pass_confirmed(const Engine& engine) {
+  const Point confirmed = engine.confirmed();
+  if (confirmed.number <= matched_.number) return false;
+  matched_ = confirmed;
+  return true;
 }
 
 // Says whether this point of the primary's history is here too.

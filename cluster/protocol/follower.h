@@ -27,12 +27,14 @@ class Follower {
   void step(const Context& context, bool sure, bool linked);
 
   const Name& primary() const { return primary_; }
+  Time heard_at() const { return heard_at_; }
   void describe(const Engine& engine, Status& status) const;
 
  private:
   bool needs_copy() const { return matched_.number < copy_needed_to_; }
   bool is_worth_sending(const Context& context, const Ack& ack) const;
   uint64_t synced(const Engine& engine) const;
+  bool pass_confirmed(const Engine& engine);
   bool advance_to(const Engine& engine, const Point& point);
 
   Name primary_;

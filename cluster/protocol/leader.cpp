@@ -5,16 +5,14 @@
 namespace wharf::cluster {
 
 Leader::Leader(const Context& context, uint64_t epoch, Names voters)
-    : epoch_(epoch),
-      voters_(std::move(voters)),
-      first_(context.engine.begin_epoch(epoch)),
-      began_at_(context.now),
-      healthy_at_(context.now) {}
+    : Leader(context, context.engine.begin_epoch(epoch), std::move(voters)) {}
 
-Leader::Leader(const Context& context)
-    : epoch_(context.engine.last().epoch),
-      voters_{context.self},
-      first_(context.engine.last()),
+Leader::Leader(const Context& context) : Leader(context, context.engine.last(), {context.self}) {}
+
+Leader::Leader(const Context& context, const Point& first, Names voters)
+    : epoch_(first.epoch),
+      voters_(std::move(voters)),
+      first_(first),
       began_at_(context.now),
       healthy_at_(context.now) {}
 
@@ -58,7 +56,7 @@ void Leader::step(const Context& context, const Links& links, bool is_recorded) 
   if (is_open_) release_reads(context);
   check_health(context);
   for (const Name& name : links.peers()) {
-    if (links.is_usable(name)) stream(context, name, standbys_[name]);
+    if (links.is_usable(name) && !is_spare(name)) stream(context, name, standbys_[name]);
   }
 }
 
@@ -175,7 +173,7 @@ void Leader::stream(const Context& context, const Name& name, Standby& standby) 
     room -= std::min(room, bytes);
   }
   standby.is_behind = room == 0;
-  context.output.has_more |= standby.is_behind;
+  if (standby.is_behind) context.output.step_within = Time();
 
   // A new standby is asked about the log's end, and one that is behind the log about its start.
   const Point kept = engine.kept();

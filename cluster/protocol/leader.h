@@ -15,6 +15,8 @@ class Leader {
   Leader(const Context& context, uint64_t epoch, Names voters);
   // For a primary that is its own quorum, and whose standbys may lag. It orders nothing.
   explicit Leader(const Context& context);
+  // For a spare, in an epoch that has begun with that commit.
+  Leader(const Context& context, const Point& first, Names voters);
 
   void receive(const Context& context, const Name& from, const Ack& ack, Links& links);
   void receive(const Name& from, const WantCopy& want);

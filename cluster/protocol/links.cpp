@@ -49,7 +49,7 @@ bool Links::trusts_any() const {
 }
 
 void Links::learn_session(const Name& peer, uint64_t session) {
-  uint64_t& newest = sessions_[peer];
+  uint64_t& newest = sessions_[host_of(peer)];
   newest = std::max(newest, session);
 }
 
@@ -63,7 +63,7 @@ bool Links::is_usable(const Name& peer) const {
   const auto found = links_.find(peer);
   if (found == links_.end() || !is_proven(found->second.opened)) return false;
   const uint64_t session = found->second.heard.stance.session;
-  return session != 0 && session == sessions_.at(peer);
+  return session != 0 && session == sessions_.at(host_of(peer));
 }
 
 }  // namespace wharf::cluster

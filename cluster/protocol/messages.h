@@ -76,6 +76,35 @@ struct Refusal {
   bool operator==(const Refusal&) const = default;
 };
 
-using Message = std::variant<Pulse, Append, Ack, WantCopy, Copy, Refusal>;
+struct Voter {
+  Name name;
+  std::string address;
+
+  bool operator==(const Voter&) const = default;
+};
+
+// A relay's answer to each Pulse from its spare (protocol/spare.h). It is empty unless the relay leads an open epoch, and it
+// never leaves the host.
+struct Commission {
+  uint64_t session = 0;
+  Point first;  // the epoch's first commit
+  std::vector<Voter> voters;
+  uint64_t proven = 0;  // a beat of the spare's
+
+  bool operator==(const Commission&) const = default;
+};
+
+using Message = std::variant<Pulse, Append, Ack, WantCopy, Copy, Refusal, Commission>;
+
+// A spare goes by its host's name and an ending that no member's can have.
+inline Name spare_of(const Name& host) {
+  return host + "+spare";
+}
+inline bool is_spare(const Name& peer) {
+  return peer.ends_with("+spare");
+}
+inline Name host_of(const Name& peer) {
+  return is_spare(peer) ? peer.substr(0, peer.rfind('+')) : peer;
+}
 
 }  // namespace wharf::cluster

@@ -14,17 +14,19 @@ Node::Node(Name name, const Settings& settings, Engine& engine)
 
 void Node::connected(const Name& peer, Time now) {
   disconnected(peer);
-  links_.open(peer, now);
+  if (peer != spare_of(name_))
+    links_.open(peer, now);  // which would be restored with it, and so proves nothing
 }
 
 void Node::disconnected(const Name& peer) {
   close_link(peer);
-  std::erase_if(output_.messages, [&](const auto& each) { return each.first == peer; });
-  output_.hang_ups.erase(peer);
+  output_.forget(peer);
 }
 
 void Node::receive(const Name& peer, const Message& message, Time now) {
   const Context context = context_at(now);
+  const auto* pulse = std::get_if<Pulse>(&message);
+  if (pulse != nullptr && peer == spare_of(name_)) return commission_spare(context, *pulse);
   if (links_.is_open(peer)) close_if_silent(context, peer);  // first, since this node may have been paused
   if (!links_.is_open(peer)) return;
   try {
@@ -65,6 +67,8 @@ Output Node::step(Time now) {
     session_.sure = session_.sure || follower->has_caught_up(*engine_);
     follower->step(context, session_.sure, links_.is_usable(follower->primary()));
   }
+  if (auto& follower = session_.spare_follower)
+    follower->step(context, session_.sure, now - follower->heard_at() < 2 * settings_.heartbeat);
   ask_etcd(context);
 
   // Pulses go first, since a peer ignores the rest until one has told it of this session.
@@ -126,7 +130,7 @@ void Node::dispatch(const Context& context, const Name& peer, const Message& mes
 void Node::follow(const Context& context, const Name& peer, const Append& append) {
   if (append.epoch < session_.promise) return;
   promise(context, append.epoch);
-  auto& follower = session_.follower;
+  auto& follower = is_spare(peer) ? session_.spare_follower : session_.follower;
   if (session_.leader || (follower && follower->primary() != peer))
     throw Refused("epoch " + std::to_string(append.epoch) + " has two primaries, so etcd has lost data");
   if (!follower) {
@@ -137,6 +141,18 @@ void Node::follow(const Context& context, const Name& peer, const Append& append
   follower->receive(context, append);
 }
 
+void Node::commission_spare(const Context& context, const Pulse& pulse) {
+  if (std::exchange(spares_beat_, pulse.beat) != pulse.beat) beat_after_spares_ = links_.mark();
+  Commission commission;
+  if (const auto& leader = session_.leader; leader && leader->is_open()) {
+    commission = {.session = session_.id, .first = leader->first()};
+    if (links_.is_proven(beat_after_spares_)) commission.proven = spares_beat_;
+    for (const Name& name : leader->voters())
+      commission.voters.push_back({name, record().members.at(name).address});
+  }
+  context.send(spare_of(name_), std::move(commission));
+}
+
 void Node::hang_up(const Name& peer) {
   close_link(peer);
   output_.hang_ups.insert(peer);
@@ -145,6 +161,9 @@ void Node::hang_up(const Name& peer) {
 void Node::close_link(const Name& peer) {
   links_.close(peer);
   if (session_.leader) session_.leader->forget(peer);
+  // Another spare would count its rounds and beats anew.
+  if (auto& follower = session_.spare_follower; follower && follower->primary() == peer) follower.reset();
+  if (peer == spare_of(name_)) spares_beat_ = 0;
 }
 
 void Node::close_if_silent(const Context& context, const Name& peer) {
@@ -155,7 +174,7 @@ void Node::close_if_silent(const Context& context, const Name& peer) {
 
 void Node::check_links(const Context& context) {
   for (const Name& peer : links_.peers()) {
-    if (record().members.contains(peer) || stored_.revision == 0) {
+    if (record().members.contains(host_of(peer)) || stored_.revision == 0) {
       close_if_silent(context, peer);
     } else {
       context.refuse(peer, "etcd has not listed it as a member");

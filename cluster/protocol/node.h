@@ -41,7 +41,8 @@ class Node final : public Participant {
     Time calm_at{};  // when it last heard the primary, or saw the election move
     std::optional<Leader> leader;
     std::optional<Follower> follower;
-    std::optional<std::string> parted;  // what this epoch's primary said, if it refuses this history
+    std::optional<Follower> spare_follower;  // of the primary's spare, for as long as that link lasts
+    std::optional<std::string> parted;       // what this epoch's primary said, if it refuses this history
     std::optional<Plan> plan;
     std::optional<Time> handing_over_since;
   };
@@ -50,6 +51,7 @@ class Node final : public Participant {
 
   void dispatch(const Context& context, const Name& peer, const Message& message);
   void follow(const Context& context, const Name& peer, const Append& append);
+  void commission_spare(const Context& context, const Pulse& pulse);
   void hang_up(const Name& peer);
   void close_link(const Name& peer);
   void close_if_silent(const Context& context, const Name& peer);
@@ -86,6 +88,8 @@ class Node final : public Participant {
   Session session_;
   bool has_had_session_ = false;  // since when it may hear of an epoch sooner from a peer than from etcd
   bool writes_allowed_ = false;
+  uint64_t spares_beat_ = 0;  // which its own spare wants proven
+  uint64_t beat_after_spares_ = 0;
 
   StoredRecord stored_;
   bool awaits_etcd_ = false;

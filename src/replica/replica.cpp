@@ -15,7 +15,7 @@ constexpr platform::Nanos note_interval = 100 * platform::millisecond;
 }  // namespace
 
 struct Replica::Parts {
-  explicit Parts(Pager& of_pager) : pager(of_pager) {}
+  Parts(Pager& of_pager, bool for_spare) : pager(of_pager), is_spare(for_spare) {}
 
   void require(bool condition, std::string_view otherwise) const {
     if (!condition) fail(Errc::invalid_argument, pager.path(), otherwise);
@@ -50,6 +50,7 @@ struct Replica::Parts {
   void notice_reused_numbers(const Place& next);
 
   Pager& pager;
+  const bool is_spare;
   const Region& region = pager.log().region();
   NodeState& node = region->node;
   WriteGate gate{pager.log()};
@@ -57,7 +58,7 @@ struct Replica::Parts {
   CommitLog commits{pager.log()};
   Rewriter rewriter{pager, recorder, commits};
   const Restamper restamper{region.page_bytes()};
-  bool must_sync = true;
+  bool must_sync = !is_spare;
   platform::Nanos next_note = 0;
   std::vector<Arrival> arrivals;
   std::vector<ForeignEntry> entries;
@@ -66,7 +67,7 @@ struct Replica::Parts {
 // Each record says what is confirmed. When none follows, one is made for that, or a restart would show an older state.
 void Replica::Parts::log_confirmed() {
   const platform::Nanos now = platform::now();
-  if (now < next_note) return;
+  if (now < next_note || is_spare) return;
   next_note = now + note_interval;
   if (has_tail(region) || node.logged_confirmed.load() >= node.released.point().commit) return;
   reached("replica.logs_confirmed");
@@ -80,8 +81,9 @@ void Replica::Parts::notice_reused_numbers(const Place& next) {
     node.reused_tag.compare_exchange(0, region->history.epoch.load());
 }
 
-Replica::Replica(Pager& pager) : parts_(std::make_unique<Parts>(pager)) {
+Replica::Replica(Pager& pager, bool is_spare) : parts_(std::make_unique<Parts>(pager, is_spare)) {
   Parts& parts = *parts_;
+  if (is_spare) return;
   parts.recorder.become_node({});
   if (!node_settings(parts.region).is_member())
     parts.recorder.change_durably([](NodeRecord& node) { node.settings.flags &= ~NodeSettings::has_left; });
@@ -89,7 +91,7 @@ Replica::Replica(Pager& pager) : parts_(std::make_unique<Parts>(pager)) {
 }
 
 Replica::~Replica() {
-  parts_->node.held_from.store(0);
+  if (!parts_->is_spare) parts_->node.held_from.store(0);
 }
 
 Place Replica::last() {
@@ -275,6 +277,10 @@ void Replica::allow_writes(bool allowed) {
   parts.recorder.change_durably([](NodeRecord& node) {
     node.settings.flags &= ~(NodeSettings::confirms_alone | NodeSettings::has_left);
   });
+}
+
+bool Replica::takes_writes() const {
+  return parts_->gate.is_open();
 }
 
 bool Replica::confirms_alone() const {

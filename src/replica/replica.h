@@ -53,7 +53,10 @@ enum class Confirming {
 class Replica {
  public:
   // Finishes an undo that was interrupted. A database that is in no cluster becomes a primary that confirms alone.
-  explicit Replica(Pager& pager);
+  //
+  // A *spare* does neither, and may be beside another on a primary, until that one appends, undoes or copies. It only reads,
+  // confirms and releases reads.
+  explicit Replica(Pager& pager, bool is_spare = false);
   Replica(const Replica&) = delete;
   Replica& operator=(const Replica&) = delete;
   ~Replica();
@@ -96,6 +99,7 @@ class Replica {
   // Once this has returned from forbidding them, no worker orders a commit, wherever it was paused. Writers wait through
   // a short ban. A primary that confirmed alone stops doing so for good, and the call waits for a sync.
   void allow_writes(bool allowed);
+  bool takes_writes() const;
   bool confirms_alone() const;
   // Forbids writes, and makes plain snapshots ask the relay for the latest commit, until the next promotion. It waits for a sync.
   void join_quorum();

@@ -42,7 +42,9 @@ class Site {
   void start();
   void stop();  // as a service manager does
   void kill();
-  void signal(int number) const { relay_.value().signal(number); }
+  void signal(int number) const;  // the relay and its spare
+  void signal_relay(int number) const { relay_.value().signal(number); }
+  std::optional<pid_t> spare() const;
   void check();  // throws if its relay has ended by itself
   size_t times_logged(const std::string& words) const;
   void await_log(const std::string& words, size_t times = 1);

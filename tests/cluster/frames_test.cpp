@@ -17,7 +17,8 @@ std::vector<Message> every_message() {
           Ack{1, 2, {3, 4, 5}, 6, 7, true},
           WantCopy{1, {{{2, 3, 4}, 5}, "basis"}},
           Copy{1, {{{2, 3, 4}, 5}, "pages", true}},
-          Refusal{"why"}};
+          Refusal{"why"},
+          Commission{1, {2, 3, 4}, {{"a", "here"}}, 5}};
 }
 
 Record full_record() {
@@ -60,8 +61,12 @@ TEST(Frames, EveryMessageSurvivesArrivingByteByByte) {
 TEST(Frames, TheBytesChangeOnlyWithTheVersion) {
   std::string stream;
   append_frame(stream, Greeting{.database = "d", .page_format = "f", .from = "a", .to = "b"});
+  for (const Message& message : every_message()) {
+    if (!std::holds_alternative<Commission>(message))
+      append_frame(stream, message);  // which stays on its host
+  }
   uint64_t hash = 0;
-  for (const unsigned char byte : stream + stream_of_every_message()) hash = hash * 257 + byte;
+  for (const unsigned char byte : stream) hash = hash * 257 + byte;
   EXPECT_EQ(protocol_version, 2U);
   EXPECT_EQ(hash, 5542407960283214619U);
 }
@@ -77,7 +82,7 @@ TEST(Frames, DamageIsRefusedWithItsCause) {
   std::string ack = body_of(Message(Ack()));
   ack.back() = 2;
   EXPECT_THAT(refusal_of([&] { decode_message(ack); }), HasSubstr("flag"));
-  EXPECT_THAT(refusal_of([] { decode_message("\6"); }), HasSubstr("no message of kind 6"));
+  EXPECT_THAT(refusal_of([] { decode_message("\7"); }), HasSubstr("no message of kind 7"));
   EXPECT_THAT(refusal_of([] { decode_greeting(body_of(Greeting{.version = 3}) + "more"); }),
               HasSubstr("version 3"));
 }

@@ -380,6 +380,34 @@ TEST_F(Protocol, AnEpochOpensThoughItsFirstCommitTakesAMinuteToCross) {
   EXPECT_TRUE(elects(62s));
 }
 
+TEST_F(Protocol, TheSpareCarriesCommitsAndFreshReadsWhileItsRelayIsPaused) {
+  const uint64_t epoch = world.record().epoch;
+  world.run_for(500ms);
+  a.paused_alone = {"a"};
+  for (const Time end = world.now() + 800ms; world.now() < end;) {
+    ASSERT_TRUE(commits(a, 3));
+    ASSERT_TRUE(reads(a) && reads(b));
+  }
+  world.resume(a);
+  expect_all_level();
+  EXPECT_EQ(world.record().epoch, epoch);
+}
+
+TEST_F(Protocol, ASpareKeepsInOfficeNeitherARelayThatStaysAwayNorAStalledDisk) {
+  world.run_for(500ms);
+  a.paused_alone = {"a"};
+  EXPECT_FALSE(elects(9s));
+  ASSERT_TRUE(elects(3s));
+  world.resume(a);
+  expect_all_level();
+
+  Host& primary = *world.primary();
+  primary.paused_alone = {primary.name};
+  primary.disk_is_stalled = true;
+  world.write(primary);
+  EXPECT_TRUE(elects(1500ms));
+}
+
 TEST(Record, TheOperatorsMistakesAreRefused) {
   Record record = Record::found("a", "here", {});
   record.add("b", "there", Duty::follow);
@@ -431,7 +459,7 @@ TEST(Follower, UndoesNothingThatItsEngineHasConfirmedAndNoLongerKeeps) {
 TEST(Simulator, ASeedReplaysAndAFewReachEveryFaultAndRemedy) {
   EXPECT_EQ(run_seed(1), run_seed(1));
   Names reached;
-  constexpr size_t faults_and_remedies = 18 + 5;
+  constexpr size_t faults_and_remedies = 21 + 5;
   for (uint64_t seed = 1; seed <= 50 && reached.size() < faults_and_remedies; ++seed) {
     for (const auto& [name, count] : run_seed(seed)) {
       if (count > 0) reached.insert(name);

@@ -226,6 +226,28 @@ TEST_F(Quorum, OutlastsEtcdsAbsenceALostHomeAndFilesFromBeforeItsFirstElection) 
   check({&a_, &b_, &c_});
 }
 
+// Load can keep a spare from being ready in time. Another host is then elected, and has the next try.
+TEST_F(Quorum, ASpareConfirmsCommitsWhileItsRelayIsPausedAndIsReplacedIfKilled) {
+  start();
+  await("a spare to be killed", [&] {
+    const std::optional<pid_t> spare = await_primary().spare();
+    return spare && kill(*spare, SIGKILL) == 0;
+  });
+  await("a spare to stand in", [&] {
+    std::this_thread::sleep_for(500ms);
+    Site& primary = await_primary();
+    const uint64_t epoch = primary.open().role().epoch;
+    primary.signal_relay(SIGSTOP);
+    await_progress(&primary);
+    const bool kept_epoch =
+        std::ranges::all_of(hosts_, [&](Site* host) { return host->open().role().epoch == epoch; });
+    primary.signal_relay(SIGCONT);
+    await_whole();
+    return kept_epoch;
+  });
+  check({&a_, &b_, &c_});
+}
+
 // Copies of the first host's folder, from each stage on its way into the quorum.
 class OldFiles : public Quorum {
  protected:

@@ -26,6 +26,7 @@ class StandIn final : public Engine {
   Point begin_epoch(uint64_t epoch) override;
   void allow_writes(bool allowed) override { writes_allowed_ = allowed; }
   bool allows_writes() const override { return writes_allowed_; }
+  bool takes_writes() const override { return writes_allowed_; }
   std::optional<CopyPart> read_copy(const Name& standby, const CopyWish& wish, size_t bytes_max) override;
   CopyWish copy_wish() const override { return {{incoming_.point, incoming_.bytes.size()}}; }
   void write_copy(const CopyPart& part) override;

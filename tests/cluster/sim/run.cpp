@@ -12,9 +12,10 @@ constexpr size_t waiting_clients_max = 40;  // of each kind, on one host
 
 // Some seeds are given to orders of events that a free mixture of faults seldom reaches, since they need sessions
 // that outlast one fault after another.
-enum class Focus { none, elections, old_disks, restores };
+enum class Focus { none, elections, old_disks, restores, spares };
 
 Focus focus_of(uint64_t seed) {
+  if (seed % 8 == 1) return Focus::spares;
   if (seed % 8 == 3) return Focus::elections;
   if (seed % 8 == 5) return Focus::old_disks;
   return seed % 8 == 7 ? Focus::restores : Focus::none;
@@ -59,6 +60,7 @@ class Run {
     if (focus_of(seed) == Focus::elections) focus_on({&Run::depose, &Run::raise_epoch});
     if (focus_of(seed) == Focus::old_disks) focus_on({&Run::depose, &Run::put_back_disk});
     if (focus_of(seed) == Focus::restores) focus_on({&Run::depose, &Run::restore});
+    if (focus_of(seed) == Focus::spares) focus_on({&Run::pause_relay, &Run::restore, &Run::leave_with_spare});
   }
 
   Counts finish() {
@@ -159,6 +161,20 @@ class Run {
       world_.set_clock_rate(host, is_mended_ ? 100 : random_.pick<uint64_t>({100, 100, 30, 300}));
       world_.resume(host);
     });
+    return true;
+  }
+
+  bool pause_alone(Host& host, const Name& process) {
+    host.paused_alone.insert(process);
+    later([this, &host] { world_.resume(host); });
+    return true;
+  }
+  bool pause_relay(Host& host) { return pause_alone(host, host.name); }
+
+  bool strike_spare(Host& host) {
+    if (!host.spare) return false;
+    if (random_.one_in(2)) return pause_alone(host, spare_of(host.name));
+    world_.kill_spare(host);
     return true;
   }
 
@@ -276,6 +292,20 @@ class Run {
     return lose_etcd(primary);
   }
 
+  // The others go on to a new epoch, while this host and the primary's spare hear only of the old one.
+  bool leave_with_spare(Host& host) {
+    Host* primary = world_.primary();
+    if (primary == nullptr || primary == &host) return false;
+    host.hears_only_spares = primary->spare_is_unanswered = true;
+    host.reaches_etcd = false;
+    world_.after(evenly_up_to(2s), [this, &host, primary] {
+      host.hears_only_spares = primary->spare_is_unanswered = false;
+      host.reaches_etcd = true;
+      world_.kill_spare(*primary);
+    });
+    return raise_epoch(host);
+  }
+
   bool switch_primary(Host& host) {
     const Record& now = world_.record();
     if (!now.voters.contains(host.name) || now.members.at(host.name).duty != Duty::vote) return false;
@@ -304,11 +334,13 @@ class Run {
     return true;
   }
 
-  static constexpr std::array<Fault, 18> faults{{
+  static constexpr std::array<Fault, 21> faults{{
       {"kills", &Run::kill},
       {"power cuts", &Run::cut_power},
       {"power cuts of all", &Run::cut_all_power},
       {"pauses", &Run::pause},
+      {"pauses of a relay alone", &Run::pause_relay},
+      {"kills and pauses of a spare", &Run::strike_spare},
       {"partitions of one", &Run::isolate},
       {"partitions between two", &Run::part_two},
       {"partitions one way", &Run::part_one_way},
@@ -321,6 +353,7 @@ class Run {
       {"restores with memory", &Run::restore},
       {"needless elections", &Run::raise_epoch},
       {"deposed primaries", &Run::depose},
+      {"hosts left with a spare", &Run::leave_with_spare},
       {"switches", &Run::switch_primary},
       {"changes of members", &Run::change_members},
   }};

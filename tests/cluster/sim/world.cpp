@@ -91,15 +91,23 @@ void World::start(Host& host) {
 }
 
 void World::kill(Host& host) {
-  while (!host.links.empty()) close(host, Name(host.links.begin()->first));
+  kill_spare(host);
+  while (!host.links.empty()) close(host.name, Name(host.links.begin()->first));
   host.node.reset();
   host.awaits_etcd = host.is_paused = false;
+  host.paused_alone.clear();
   host.held.clear();
   ++host.life;
 }
 
+void World::kill_spare(Host& host) {
+  while (!host.spare_links.empty()) close(spare_of(host.name), Name(host.spare_links.begin()->first));
+  host.spare.reset();
+}
+
 void World::cut_power(Host& host) {
   host.links.clear();
+  host.spare_links.clear();
   kill(host);
   host.engine.lose_power(random.one_in(2) ? 0 : random.below(4));
   host.writes.clear();
@@ -118,12 +126,21 @@ void World::restore(Host& host, const Machine& image) {
   static_cast<Machine&>(host) = image;
   host.clock_read_at = now_;
   host.checked = 0;
-  for (const auto& [peer, link] : host.links) dead_links_.insert(link);
+  for (const auto& links : {host.links, host.spare_links}) {
+    for (const auto& [peer, link] : links) dead_links_.insert(link);
+  }
+  // The link inside the machine lives on, but without what was sent after the image.
+  if (host.links.contains(spare_of(host.name)) && host.spare_links.contains(host.name)) {
+    host.links[spare_of(host.name)] = host.spare_links[host.name] = ++links_made_;
+    host.spare.value().connected(host.name,
+                                 host.clock);  // or it would wait for an answer that the image lacks
+  }
   if (host.awaits_etcd) answer(host, host.life, no_answer(), delay(etcd_timeout));
 }
 
 void World::resume(Host& host) {
   host.is_paused = false;
+  host.paused_alone.clear();
   for (const auto& event : std::exchange(host.held, {})) event();
   wake(host);
 }
@@ -135,7 +152,7 @@ void World::set_clock_rate(Host& host, uint64_t percent) {
 
 void World::reset_link(Host& host, const Name& peer) {
   if (!host.links.contains(peer)) return;
-  close(host, peer);
+  close(host.name, peer);
   host.node->disconnected(peer);
 }
 
@@ -160,22 +177,49 @@ Time World::clock_of(Host& host) {
          (now_ - std::exchange(host.clock_read_at, now_)) * static_cast<int>(host.clock_percent) / 100;
 }
 
-void World::when_awake(Host& host, std::function<void()> event) {
-  if (host.is_paused) return host.held.push_back(std::move(event));
+std::map<Name, uint64_t>& World::links_of(const Name& end) {
+  Host& host = hosts.at(host_of(end));
+  return is_spare(end) ? host.spare_links : host.links;
+}
+
+Participant& World::participant_of(const Name& end) {
+  Host& host = hosts.at(host_of(end));
+  if (is_spare(end)) return host.spare.value();
+  return host.node.value();
+}
+
+bool World::is_awake(const Name& end) const {
+  const Host& host = hosts.at(host_of(end));
+  return !host.is_paused && !host.paused_alone.contains(end);
+}
+
+void World::when_awake(const Name& end, std::function<void()> event) {
+  Host& host = hosts.at(host_of(end));
+  if (!is_awake(end)) return host.held.push_back(std::move(event));
   event();
   wake(host);
 }
 
+// Unlike a real one, a spare outlives its host's reign here, which leaves it more chances to do harm.
 void World::tick(Host& host) {
   after(settings_.tick(), [this, &host] { tick(host); });
   step(host);
-  if (!host.node || host.is_paused) return;
+  const Name spare = spare_of(host.name);
+  if (host.spare && is_awake(spare)) {
+    for (const Voter& voter : host.spare->voters_to_dial()) {
+      if (random.one_in(dial_odds)) dial(spare, voter.name);
+    }
+  }
+  if (!host.node || !is_awake(host.name)) return;
   for (const auto& [name, link] : host.links) {
-    if (hosts.at(name).link_is_full_until[host.name] > now_) host.node->hear(name, clock_of(host));
+    if (link_is_full_until_[{name, host.name}] > now_) host.node->hear(name, clock_of(host));
   }
   for (const Name& name : host.node->peers_to_dial()) {
-    if (random.one_in(dial_odds)) dial(host, hosts.at(name));
+    if (random.one_in(dial_odds)) dial(host.name, name);
   }
+  if (host.spare || !host.engine.allows_writes() || !is_awake(spare)) return;
+  host.spare.emplace(host.name, settings_, host.engine);
+  dial(spare, host.name);
 }
 
 // Steps a little later, so that one step may follow several inputs.
@@ -188,25 +232,10 @@ void World::wake(Host& host) {
 }
 
 void World::step(Host& host) {
-  if (host.node && !host.is_paused) {
-    const Output output = host.node->step(clock_of(host));
-    for (const std::string& note : output.notes) {
-      trace(host.name, note);
-      host.notes.append(note).append("\n");
-    }
-    for (const auto& each : output.messages) {
-      const auto arrive = [this, &host, message = each.second](Host& to) {
-        to.node->receive(host.name, message, clock_of(to));
-      };
-      if (const auto* append = std::get_if<Append>(&each.second)) {
-        Time& until = host.link_is_full_until[each.first];
-        until = std::max(until, now_) + conditions.commit_passage * std::ssize(append->commits);
-      }
-      if (!random.one_in(conditions.loss_odds)) transmit(host, each.first, arrive);
-      if (random.one_in(conditions.repeat_odds)) transmit(host, each.first, arrive);
-    }
-    for (const Name& peer : output.hang_ups) close(host, peer);
-    if (output.etcd) ask_etcd(host, *output.etcd);
+  if (const Name spare = spare_of(host.name); host.spare && is_awake(spare))
+    carry_out(spare, host.spare->step(clock_of(host)));
+  if (host.node && is_awake(host.name)) {
+    carry_out(host.name, host.node->step(clock_of(host)));
     const Status status = host.node->status();
     if (status.role == Role::opening && status.promise == record().epoch &&
         record().opened.epoch < status.promise)
@@ -214,6 +243,28 @@ void World::step(Host& host) {
   }
   sync(host);
   answer_clients(host);
+}
+
+void World::carry_out(const Name& end, const Output& output) {
+  Host& host = hosts.at(host_of(end));
+  for (const std::string& note : output.notes) {
+    trace(end, note);
+    host.notes.append(note).append("\n");
+  }
+  for (const auto& each : output.messages) {
+    const auto arrive = [this, end, each] {
+      participant_of(each.first).receive(end, each.second, clock_of(hosts.at(host_of(each.first))));
+    };
+    if (const auto* append = std::get_if<Append>(&each.second)) {
+      Time& until = link_is_full_until_[{end, each.first}];
+      until = std::max(until, now_) + conditions.commit_passage * std::ssize(append->commits);
+    }
+    const bool is_local = host_of(each.first) == host.name;
+    if (is_local || !random.one_in(conditions.loss_odds)) transmit(end, each.first, arrive);
+    if (!is_local && random.one_in(conditions.repeat_odds)) transmit(end, each.first, arrive);
+  }
+  for (const Name& peer : output.hang_ups) close(end, peer);
+  if (output.etcd) ask_etcd(host, *output.etcd);
 }
 
 void World::sync(Host& host) {
@@ -249,33 +300,39 @@ void World::answer_clients(Host& host) {
   host.reads.erase(host.reads.begin(), read);
 }
 
-void World::dial(Host& from, Host& to) {
-  if (!to.node || to.is_paused || to.deaf_to.contains(from.name) || from.deaf_to.contains(to.name)) return;
-  to.links[from.name] = from.links[to.name] = ++links_made_;
-  to.node->connected(from.name, clock_of(to));
-  from.node->connected(to.name, clock_of(from));
-  wake(to);
-  wake(from);
+void World::dial(const Name& from, const Name& to) {
+  Host& ours = hosts.at(host_of(from));
+  Host& theirs = hosts.at(to);
+  const bool is_cut = &ours != &theirs && (theirs.deaf_to.contains(ours.name) || ours.deaf_to.contains(to));
+  if (!theirs.node || !is_awake(to) || is_cut) return;
+  links_of(to)[from] = links_of(from)[to] = ++links_made_;
+  participant_of(to).connected(from, clock_of(theirs));
+  participant_of(from).connected(to, clock_of(ours));
+  wake(theirs);
+  wake(ours);
 }
 
-void World::close(Host& host, const Name& peer) {
-  transmit(host, peer, [&host](Host& to) {
-    to.links.erase(host.name);
-    to.node->disconnected(host.name);
+void World::close(const Name& end, const Name& peer) {
+  transmit(end, peer, [this, end, peer] {
+    links_of(peer).erase(end);
+    participant_of(peer).disconnected(end);
   });
-  host.links.erase(peer);
+  links_of(end).erase(peer);
 }
 
-void World::transmit(Host& from, const Name& peer, const std::function<void(Host&)>& arrive) {
-  if (!from.links.contains(peer)) throw Violation("a node used a link that it does not have");
-  Host& to = hosts.at(peer);
-  if (to.deaf_to.contains(from.name)) return;
-  auto if_linked = [this, &from, &to, arrive, link = from.links.at(peer)] {
-    const auto found = to.links.find(from.name);
-    if (found != to.links.end() && found->second == link && !dead_links_.contains(link)) arrive(to);
+void World::transmit(const Name& from, const Name& to, const std::function<void()>& arrive) {
+  if (!links_of(from).contains(to)) throw Violation("a node used a link that it does not have");
+  const bool is_local = host_of(from) == host_of(to);
+  const Host& host = hosts.at(host_of(to));
+  const bool is_cut = host.deaf_to.contains(host_of(from)) || (host.hears_only_spares && !is_spare(from));
+  if (is_local ? is_spare(to) && host.spare_is_unanswered : is_cut) return;
+  auto if_linked = [this, from, to, arrive, link = links_of(from).at(to)] {
+    const auto found = links_of(to).find(from);
+    if (found != links_of(to).end() && found->second == link && !dead_links_.contains(link)) arrive();
   };
-  after(std::max(from.link_is_full_until[peer] - now_, Time()) + delay(conditions.network_delay),
-        [this, &to, event = std::move(if_linked)]() mutable { when_awake(to, std::move(event)); });
+  const Time queued = std::max(link_is_full_until_[{from, to}] - now_, Time());
+  after(is_local ? Time() : queued + delay(conditions.network_delay),
+        [this, to, event = std::move(if_linked)]() mutable { when_awake(to, std::move(event)); });
 }
 
 // A request that times out may still be carried out, even after its sender has heard of the failure.
@@ -295,7 +352,7 @@ void World::ask_etcd(Host& host, const EtcdRequest& request) {
 void World::answer(Host& host, uint64_t life, const EtcdAnswer& answer, Time wait) {
   after(wait, [this, &host, life, answer] {
     if (host.life != life) return;
-    when_awake(host, [this, &host, answer] {
+    when_awake(host.name, [this, &host, answer] {
       host.awaits_etcd = false;
       host.node->receive(answer, clock_of(host));
     });

@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "protocol/node.h"
+#include "protocol/spare.h"
 #include "sim/checker.h"
 #include "support/random.h"
 
@@ -38,6 +39,8 @@ struct Machine {
   StandIn engine;
   std::optional<Node> node;        // while the relay runs
   std::map<Name, uint64_t> links;  // as this end sees them
+  std::optional<Spare> spare;
+  std::map<Name, uint64_t> spare_links;
   bool awaits_etcd = false;
   Time clock{};
   std::vector<Write> writes;
@@ -47,9 +50,12 @@ struct Machine {
 struct Host : Machine {
   Name name;
   bool is_paused = false;
+  Names paused_alone;  // the relay, which has the host's name, or its spare
   bool disk_is_stalled = false;
   bool reaches_etcd = true;
   Names deaf_to;  // whose packets do not arrive here
+  bool hears_only_spares = false;
+  bool spare_is_unanswered = false;  // as one is that was paused after it had last looked for an answer
   uint64_t clock_percent = 100;
   std::string notes;
   uint64_t commits_acknowledged = 0;
@@ -60,7 +66,6 @@ struct Host : Machine {
   Time clock_read_at{};
   bool is_syncing = false;
   bool will_step = false;
-  std::map<Name, Time> link_is_full_until;
   std::vector<std::function<void()>> held;  // what arrived during a pause
 };
 
@@ -95,8 +100,9 @@ class World {
   void read(Host& host);
 
   void start(Host& host);
-  // Only the relay dies. Its peers are told.
+  // Only the relay dies, with its spare. Its peers are told.
   void kill(Host& host);
+  void kill_spare(Host& host);  // its relay soon starts another
   void cut_power(Host& host);
   void replace_disk(Host& host, const StandIn& disk);
   // The host runs on from the image, with the image's clock. It is not told that its links are dead.
@@ -111,15 +117,20 @@ class World {
  private:
   Time delay(Time usual_max);
   Time clock_of(Host& host);
-  void when_awake(Host& host, std::function<void()> event);
+  // An *end* of a link is a relay or a spare, by its name.
+  std::map<Name, uint64_t>& links_of(const Name& end);
+  Participant& participant_of(const Name& end);
+  bool is_awake(const Name& end) const;
+  void when_awake(const Name& end, std::function<void()> event);
   void tick(Host& host);
   void wake(Host& host);
   void step(Host& host);
+  void carry_out(const Name& end, const Output& output);
   void sync(Host& host);
   void answer_clients(Host& host);
-  void dial(Host& from, Host& to);
-  void close(Host& host, const Name& peer);
-  void transmit(Host& from, const Name& peer, const std::function<void(Host&)>& arrive);
+  void dial(const Name& from, const Name& to);
+  void close(const Name& end, const Name& peer);
+  void transmit(const Name& from, const Name& to, const std::function<void()>& arrive);
   void ask_etcd(Host& host, const EtcdRequest& request);
   void answer(Host& host, uint64_t life, const EtcdAnswer& answer, Time wait);
 
@@ -130,6 +141,7 @@ class World {
   Checker checker_;
   uint64_t links_made_ = 0;
   std::set<uint64_t> dead_links_;
+  std::map<std::pair<Name, Name>, Time> link_is_full_until_;  // by sender and receiver
   uint64_t values_made_ = 0;
 };
 

@@ -125,7 +125,7 @@ class Relay {
       host_.links[index_of_host(peer)] = 0;
     }
     if (output.etcd) etcd_request_ = network_.ask_etcd(host_.index, *output.etcd);
-    if (output.has_more) network_.ring(host_.index);
+    if (output.step_within) network_.ring(host_.index);
   }
 
   // The relay turns the engine's errors into refusals, which it only logs.

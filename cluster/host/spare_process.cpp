@@ -1,0 +1,86 @@
+#include "host/spare_process.h"
+
+#include <spawn.h>
+#include <sys/prctl.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "host/service.h"
+
+namespace wharf::cluster {
+namespace {
+
+constexpr Time start_gap = std::chrono::milliseconds(100);
+constexpr Time start_gap_after_failure = std::chrono::seconds(10);
+
+enum Argument { database = 1, key_file, name, silence, argument_count };
+
+}  // namespace
+
+void SpareProcess::tend(Relay& relay, Time now) {
+  if (now < start_at_) return;
+  start_at_ = now + start_gap_after_failure;
+  if (int status = 0; id_ && waitpid(*id_, &status, WNOHANG) != 0) {
+    id_.reset();
+    if (!WIFSIGNALED(status) || WTERMSIG(status) != SIGKILL) return relay.log("the spare relay has ended");
+  }
+  const Record* record = relay.record();
+  if (!id_ && record != nullptr && record->voters.size() > 1 && relay.node().status().role == Role::primary)
+    start(relay);
+  start_at_ = now + start_gap;
+}
+
+void SpareProcess::end() noexcept {
+  if (!id_) return;
+  kill(*id_, SIGKILL);
+  while (waitpid(*id_, nullptr, 0) < 0 && errno == EINTR) {
+  }
+  id_.reset();
+}
+
+void SpareProcess::start(Relay& relay) {
+  const char* const attempt = "start the spare relay";
+  std::array<int, 2> ends{};
+  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0, ends.data()) != 0)
+    refuse_with_errno(attempt);
+  Descriptor ours(ends[0], attempt);
+  const Descriptor theirs(ends[1], attempt);
+
+  const RelayOptions& options = relay.options();
+  std::array<std::string, argument_count> words{spare_program, database_, options.key_file, options.name,
+                                                std::to_string(options.settings.silence.count())};
+  std::array<char*, argument_count + 1> arguments{};
+  std::ranges::transform(words, arguments.begin(), [](std::string& word) { return word.data(); });
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  pid_t id = 0;
+  int error = posix_spawn_file_actions_adddup2(&actions, theirs.number(), STDIN_FILENO);
+  if (error == 0) error = posix_spawn(&id, "/proc/self/exe", &actions, nullptr, arguments.data(), environ);
+  posix_spawn_file_actions_destroy(&actions);
+  errno = error;
+  if (error != 0) refuse_with_errno(attempt);
+  id_ = id;
+  relay.link_to_spare(std::move(ours));
+}
+
+void run_spare(std::span<char*> arguments, const std::function<void(const std::string&)>& log) {
+  if (arguments.size() != argument_count) throw Refused("only wharf-relay starts a spare");
+  if (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || prctl(PR_SET_NAME, spare_program) != 0)
+    refuse_with_errno("tie the spare to its relay");
+  closefrom(STDERR_FILENO + 1);  // libcurl leaves its sockets open
+  const Home home(arguments[database]);
+  RealEngine engine(home.database(), home.directory(), {.is_spare = true});
+  Relay relay({.name = spare_of(arguments[name]),
+               .database = engine.database_id(),
+               .page_format = page_format(),
+               .key_file = arguments[key_file],
+               .settings = settings_for(Time(std::stoll(arguments[silence])), true),
+               .log = [&](const std::string& line) { log("the spare: " + line); }},
+              engine, Descriptor(STDIN_FILENO, "reach the relay"));
+  while (relay.has_its_relay()) relay.turn();
+}
+
+}  // namespace wharf::cluster

@@ -1,0 +1,37 @@
+// The process in which a primary's spare runs (protocol/spare.h). It is this same program under another name.
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+
+#include "net/relay.h"
+
+namespace wharf::cluster {
+
+// The relay's side. The spare dies with the thread that started it.
+class SpareProcess {
+ public:
+  explicit SpareProcess(std::filesystem::path database) : database_(std::move(database)) {}
+  SpareProcess(const SpareProcess&) = delete;
+  SpareProcess& operator=(const SpareProcess&) = delete;
+  ~SpareProcess() { end(); }
+
+  // Starts one if this host leads other voters and has none. Throws Refused.
+  void tend(Relay& relay, Time now);
+  // Returns once it is dead.
+  void end() noexcept;
+
+ private:
+  void start(Relay& relay);
+
+  std::filesystem::path database_;
+  std::optional<pid_t> id_;
+  Time start_at_{};
+};
+
+// The spare's side, for a program that was started under that name. It returns once the relay has hung up.
+inline constexpr const char* spare_program = "wharf-spare";
+void run_spare(std::span<char*> arguments, const std::function<void(const std::string&)>& log);
+
+}  // namespace wharf::cluster
