@@ -28,6 +28,10 @@ class RealEngine final : public Engine {
   void before_following(std::function<void()> call) { before_following_ = std::move(call); }
   // As Replica::await_news. Any thread may call it, once there is a database.
   uint32_t await_news(uint32_t seen, Time longest) const;
+  // As Replica::poll_news, where commits wait for this host.
+  bool poll_news(const std::function<bool()>& has_input) {
+    return has_quorum_ && replica_ && replica_->poll_news(has_input);
+  }
   // Call it about once a second. Throws Error or Refused.
   void tend(const Status& status);
   void note_primary(const std::string& address, uint64_t confirmed_there);

@@ -1,5 +1,7 @@
 #include "host/service.h"
 
+#include <thread>
+
 #include "base/scope_exit.h"
 #include "host/glance.h"
 #include "host/inquiry.h"
@@ -129,7 +131,7 @@ void Service::run() {
       relay_.set_database(engine_.database_id());
       watcher = std::jthread(std::bind_front(&Service::watch, this));
     }
-    relay_.turn(&lock);
+    relay_.turn(&lock, [this](const auto& has_input) { return engine_.poll_news(has_input); });
     if (failure_) std::rethrow_exception(failure_);
     const Time now = steady_now();
     if (now < look_at) continue;

@@ -87,8 +87,8 @@ void Relay::use_etcd(EtcdOptions etcd, const Settings& settings) {
   fixed_.reset();
 }
 
-void Relay::turn(std::unique_lock<std::mutex>* lock) {
-  wait(lock);
+void Relay::turn(std::unique_lock<std::mutex>* lock, const StayAwake& stay_awake) {
+  wait(lock, stay_awake);
   if (const auto answer = etcd_ ? etcd_->take_answer() : std::nullopt)
     elected_.value().receive(*answer, steady_now());
   accept();
@@ -122,7 +122,7 @@ std::string Relay::address_of(const Name& peer) const {
   return found == links_.end() ? "" : found->address;
 }
 
-void Relay::wait(std::unique_lock<std::mutex>* lock) {
+void Relay::wait(std::unique_lock<std::mutex>* lock, const StayAwake& stay_awake) {
   std::vector<pollfd> waits{{bell_.number(), POLLIN, 0}, {listener_ ? listener_->number() : -1, POLLIN, 0}};
   if (steady_now() < accept_at_) waits.back().events = 0;
   for (const Link& link : links_) {
@@ -130,7 +130,7 @@ void Relay::wait(std::unique_lock<std::mutex>* lock) {
     waits.push_back({stream.descriptor(), POLLIN, 0});
     if (stream.awaits_room()) waits.back().events |= POLLOUT;
   }
-  wait_for(waits, lock);
+  wait_for(waits, lock, stay_awake);
 
   auto found = waits.begin();
   eventfd_t rings = 0;
@@ -140,11 +140,14 @@ void Relay::wait(std::unique_lock<std::mutex>* lock) {
   for (Link& link : links_) link.is_ready = found++->revents != 0 || link.has_more;
 }
 
-void Relay::wait_for(std::span<pollfd> waits, std::unique_lock<std::mutex>* lock) {
+void Relay::wait_for(std::span<pollfd> waits, std::unique_lock<std::mutex>* lock,
+                     const StayAwake& stay_awake) {
   const bool is_busy = std::ranges::any_of(links_, &Link::has_more);
   const Time tick = is_busy ? Time() : step_within_.value_or(options_.settings.tick());
   const auto milliseconds = static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(tick).count());
   const bool asks_etcd = etcd_ && etcd_->is_asking();
+  const auto has_input = [&] { return poll(waits.data(), waits.size(), 0) > 0; };
+  if (stay_awake && stay_awake([&] { return has_input() || tick == Time(); })) return;
   if (lock != nullptr) lock->unlock();
   if (asks_etcd) {
     etcd_->wait(waits, tick);

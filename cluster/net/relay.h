@@ -39,8 +39,10 @@ class Relay {
 
   // Waits for something to happen, for one tick at most, and deals with it. Trouble with a peer or with etcd is
   // logged and tried again. Whatever else the engine throws is passed on, and the relay must then be destroyed.
-  // It lets go of `lock`, if it is given one, while it waits.
-  void turn(std::unique_lock<std::mutex>* lock = nullptr);
+  // It lets go of `lock`, if it is given one, while it sleeps. It first calls any `stay_awake`, with a look at its sockets, and
+  // does not sleep if that returns true.
+  using StayAwake = std::function<bool(const std::function<bool()>& has_input)>;
+  void turn(std::unique_lock<std::mutex>* lock = nullptr, const StayAwake& stay_awake = {});
   // Deals with a change in the engine. Another thread may call this while it holds that mutex, which saves waking this one.
   void step();
   // Ends that wait, or the next. Any thread may call this.
@@ -88,8 +90,8 @@ class Relay {
 
   bool leads_alone() const { return fixed_ && fixed_->leads(); }
 
-  void wait(std::unique_lock<std::mutex>* lock);
-  void wait_for(std::span<pollfd> waits, std::unique_lock<std::mutex>* lock);
+  void wait(std::unique_lock<std::mutex>* lock, const StayAwake& stay_awake);
+  void wait_for(std::span<pollfd> waits, std::unique_lock<std::mutex>* lock, const StayAwake& stay_awake);
   void accept();
   void dial_peers();
   void dial(const Name& peer, const std::string& address);

@@ -12,7 +12,7 @@ constexpr platform::Nanos stall_time = platform::second;  // after which no more
 }  // namespace
 
 // An undo ends before *confirmed* passes it, so that is read first.
-void await_quorum(const Region& region, LogPosition position, uint32_t channel, const Deadline& deadline) {
+void await_quorum(const Region& region, LogPosition position, CommitNumber own, const Deadline& deadline) {
   LogPosition seen{};
   for (platform::Nanos seen_at = 0;;) {
     const LogPosition reached_to = confirmed(region).position;
@@ -28,7 +28,7 @@ void await_quorum(const Region& region, LogPosition position, uint32_t channel, 
     const platform::Nanos now = platform::now();
     if (std::exchange(seen, reached_to) != reached_to) seen_at = now;
     if (now - seen_at >= stall_time) region->node.stalled_at.raise(seen + 1);
-    await_confirmed_past(region, position - 1, deadline.nap(Deadline::poll_interval), channel);
+    await_confirmed_past(region, position - 1, deadline.nap(Deadline::poll_interval), own);
   }
 }
 

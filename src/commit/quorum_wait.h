@@ -12,8 +12,8 @@ struct TakenBack : Error {
   using Error::Error;
 };
 
-// Returns once `position` is confirmed. Otherwise Errc::outcome_unknown. `channel` is as in shared/confirmed.h.
-void await_quorum(const Region& region, LogPosition position, uint32_t channel, const Deadline& deadline);
+// Returns once `position` is confirmed. Otherwise Errc::outcome_unknown. `own` is as for await_confirmed_past.
+void await_quorum(const Region& region, LogPosition position, CommitNumber own, const Deadline& deadline);
 [[noreturn]] void fail_unconfirmed(std::string_view path);  // the same
 
 }  // namespace wharf

@@ -3,6 +3,7 @@
 #include "base/hooks.h"
 #include "base/scope_exit.h"
 #include "history/epoch_opener.h"
+#include "replica/lookout.h"
 #include "replica/rewriter.h"
 #include "replica/wire.h"
 #include "shared/confirmed.h"
@@ -58,6 +59,7 @@ struct Replica::Parts {
   CommitLog commits{pager.log()};
   Rewriter rewriter{pager, recorder, commits};
   const Restamper restamper{region.page_bytes()};
+  Lookout lookout{region};
   bool must_sync = !is_spare;
   platform::Nanos next_note = 0;
   std::vector<Arrival> arrivals;
@@ -340,6 +342,10 @@ uint32_t Replica::await_news(uint32_t seen, platform::Nanos longest) const {
   const Bell bell(parts_->node.relay_bell);
   if (bell.signal() == seen) bell.wait(seen, longest);
   return bell.signal();
+}
+
+bool Replica::poll_news(const std::function<bool()>& has_input) {
+  return parts_->lookout.poll(takes_writes(), has_input);
 }
 
 }  // namespace wharf::replica

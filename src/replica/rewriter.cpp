@@ -103,7 +103,7 @@ void Rewriter::end(const Place& place, uint32_t flags) {
     if (node.settings.has(NodeSettings::starts_anew)) step.trailer.confirmed = place.number;
   });
   announce_confirmed(region_);
-  Bell(region_->node.confirmed_bell).ring();
+  CommitWaiters(region_).wake_everyone();
   reached("replica.rewrite_ended");
 }
 

@@ -1,6 +1,8 @@
 // Sleeping until another process has news. Ringing a bell on which nobody sleeps makes no system call.
 #pragma once
 
+#include <algorithm>
+
 #include "platform/process.h"
 #include "shared/state/node.h"
 
@@ -16,11 +18,16 @@ class Bell {
     word_.compare_exchange(signal, signal | has_sleepers);
     platform::futex_wait(word_, signal | has_sleepers, longest, channels);
   }
-  void ring(uint32_t channels = platform::all_channels) const noexcept {
-    const uint32_t cleared = channels == platform::all_channels ? has_sleepers : 0;
+  void ring() const noexcept {
     uint32_t seen = word_.load();
-    while (!word_.compare_exchange(seen, (seen & ~cleared) + 2)) seen = word_.load();
-    if ((seen & has_sleepers) != 0) platform::futex_wake(word_, platform::all_waiters, channels);
+    while (!word_.compare_exchange(seen, (seen & ~has_sleepers) + 2)) seen = word_.load();
+    if ((seen & has_sleepers) != 0) platform::futex_wake(word_);
+  }
+  // Wakes at most that many, and returns how many it did.
+  int ring_for(int sleepers, uint32_t channels) const noexcept {
+    return (word_.fetch_add(2) & has_sleepers) != 0
+               ? std::max(platform::futex_wake(word_, sleepers, channels), 0)
+               : 0;
   }
 
  private:

@@ -5,7 +5,7 @@
 // On any other node the commit must also have been *released* by the relay. What follows is the *tail*.
 #pragma once
 
-#include "shared/bell.h"
+#include "shared/commit_waiters.h"
 #include "shared/node.h"
 
 namespace wharf {
@@ -35,26 +35,13 @@ inline bool keeps_log(const Region& region) {
                              (node_settings(region).keep_kib != 0 && region->node.was_compacted.load() == 0));
 }
 
-// One who waits for a commit of its own sleeps on that number's channel, and so sleeps through the commits before it.
-inline constexpr uint32_t commit_channels = 31;
-inline constexpr uint32_t any_commit_channel = 1U << commit_channels;
-inline uint32_t channel_of_commit(CommitNumber number) {
-  return 1U << number % commit_channels;
-}
-
 // Call it after raising *durable* or *released*. It releases the log's own records after the last commit too, and wakes
 // those who wait. Anyone may call it, in case one of those raisers has stopped.
 inline void announce_confirmed(const Region& region) noexcept {
   NodeState& node = region->node;
   const LogPoint durable = region->flush.durable.point();
   if (node.released.point().commit == durable.commit) node.released.raise(durable);
-  const CommitNumber before = node.announced.point().commit;
-  const LogPoint now = confirmed(region);
-  if (!node.announced.raise(now)) return;
-  uint32_t channels = any_commit_channel;
-  for (CommitNumber number = before; number != now.commit && channels != platform::all_channels;)
-    channels |= channel_of_commit(++number);
-  Bell(node.confirmed_bell).ring(channels);
+  CommitWaiters(region).announce(confirmed(region));
 }
 
 // A flush calls these two as it begins, and after it has raised *durable*.
@@ -69,11 +56,10 @@ inline void tell_node_of_durable(const Region& region) noexcept {
 
 // On a node: sleeps until the confirmed position is above `position`, or for at most `longest`. It may return early.
 inline void await_confirmed_past(const Region& region, LogPosition position, platform::Nanos longest,
-                                 uint32_t channel = any_commit_channel) {
-  const Bell bell(region->node.confirmed_bell);
+                                 CommitNumber own = CommitWaiters::any_commit) {
   announce_confirmed(region);
-  const uint32_t signal = bell.signal();
-  if (confirmed(region).position <= position) bell.wait(signal, longest, channel);
+  const CommitWaiters::Sleep sleep(region, own);
+  if (confirmed(region).position <= position) sleep.take(longest);
 }
 
 }  // namespace wharf

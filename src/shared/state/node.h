@@ -43,9 +43,14 @@ struct NodeState {
 
   // shared/confirmed.h. Anyone raises them.
   alignas(128) AtomicLogPoint released;
-  AtomicLogPoint announced;
-  BellState confirmed_bell;
   Atomic<CommitNumber> logged_confirmed;  // the highest that a record names
+
+  // shared/commit_waiters.h. Anyone raises these too.
+  static constexpr size_t commit_bell_count = 8;
+  AtomicLogPoint announced;
+  Atomic<CommitNumber> woken;  // nobody sleeps for a commit up to this one
+  BellState confirmed_bell;
+  std::array<BellState, commit_bell_count> commit_bells;
 
   // pager/freshness.h. Readers raise the first, and the relay the second.
   alignas(128) Atomic<uint64_t> read_ticket;
