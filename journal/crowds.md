@@ -70,3 +70,25 @@ One thread tends all the databases of a file system, and carries their lifelines
 So each word's page is mapped again behind a private page.
 
 The first porter put what it received under the lowest free numbers, which in its own table were 0, 1 and 2. A crash report from that thread would have landed in a database's header. A trace showed it.
+
+## The alarm
+
+Resting for 10 s had a price that the table above left out. If the holders of the posts stopped together with most of the crowd, a deleted log could go unnoticed for 13 s, where the promise is 2 s.
+Any handle may be the only one left, so with timers of their own, all must wake that often.
+
+| option | verdict |
+|---|---|
+| Everyone wakes every 1.25 s | Eight times the wakings of a large crowd, by arithmetic. It is what a handle with no socket now does |
+| inotify on the log | Not built. A user gets 128 instances, and the note and a dead process's commit would still wait |
+| A robust futex for each post | Not built. It tells of a death, and not of a pause |
+| One periodic timer that wakes one waiter, by `EPOLLEXCLUSIVE` | Not built. Linux sets it going again only when it is read, so a waiter that is paused just then stops it for all |
+| **One timer for the session, which every round puts off** | Chosen. It is handed on with the door's socket, outlives whoever set it, and stays ready for a process that was paused when it rang |
+
+On a busy machine of 32 cores, in turn with 0.4.0. The new build had `-O1`.
+
+| | 0.4.0 | with the alarm |
+|---|---|---|
+| CPU of 1,000 idle processes, cores (`wharf-crowd idle`) | 0.0066; 0.0083; 0.0067 | 0.0094; 0.0099; 0.0083 |
+| Seconds until a deleted log has a copy, once a process with 800 of the 801 handles is paused | 3.2; 3.3; 3.6; 5.9; 10.6 | 0.9; 1.0; 1.5; 1.6; 1.7 |
+
+A third descriptor in every answer would have made 0.4.0 fail with "too many open files", where it should name the layout. So a newcomer asks for the alarm.

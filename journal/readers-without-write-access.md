@@ -1,22 +1,54 @@
 # A reader without write access, beside writers
 
-**This is a design. None of it is built.** Today such a reader is refused beside writers, and keeps them out if it came first.
+Until 0.4.0 such a reader recovered into its own memory, and held a lock that kept writers out. So it was refused beside a service, and kept the service from starting if it came first.
 
 | option | verdict |
 |---|---|
-| Hand it the shared memory, read-only | A shared lock can prove its right at the door. But every read stores to slots, counters and hot pages. It would wait for paused members, and would need a second way for when it comes first |
-| Have a member read for it | That is a server, and a paused member stops it |
-| **Follow the files** | Preferred. It already recovers into its own memory. It would drop the lock that keeps writers out, and catch up before each snapshot |
+| Hand it the shared memory, read-only | Not built. Every read stores to slots, counters and hot pages. No mode keeps root, in a container with a read-only volume, from reopening that memory for writing. And it needs a second way for when it comes first |
+| Have a member read for it | Not built. That is a server, and a paused member stops it |
+| **Follow the files** | Chosen. It asks nothing new of a commit or a flush |
 
-How it would meet each condition:
+[protocol.md](../docs/protocol.md#onlookers) has the result.
 
-| condition | way |
+## What the first design got wrong
+
+| it said | but |
 |---|---|
-| Never stale | Each flusher writes `db-note` before it raises *durable*. A snapshot reads the note, and replays the log that far. With a user's lock but no note, as on a full disk, it gives `busy` |
-| A later writer | The in-use mark's number changes before a session's first commit, and is read with the note. The reader then recovers again. Writers never see its memory |
-| Its versions are kept | It takes a shared byte lock that means "this position or any later", reads the note, and narrows the lock to the position that it found (`shared/snapshots.h`). A sweep that finds a wide lock keeps every version since. The retention limit bounds what a stranger can pin. Sweeps of a later session, and the last close, must honour such locks too |
-| A segment is reused under it | It cannot see the horizon. But each record is sealed with its position, so it must check the whole record that an entry lies in. After a failure it catches up to the newer root, and only then calls that damage |
-| A commit in doubt | It cannot flush. If the log has a whole record past the note and a user is attached, it waits for the note to pass that, or gives `busy`. With no user it recovers as today, holding its lock against writers only while it syncs that tail |
-| A cluster | A note says *durable*, not *confirmed*, and the reader cannot ask for a round. It gives `busy` for anything but a local read |
+| Replay as far as `db-note` says | A flusher that was paused writes an old note over a newer one, and may die before it mends that. The note is only a lower bound. So the reader goes by the log's own end, and uses the note to spare a sync |
+| Take a lock that means "this position or any later", and narrow it | Checkpoints would have had to keep every version for a reader that was paused in between. The end of the log bounds every target, so an exact lock and a second look do as well. Checkpoints already knew that kind of lock |
+| Wait for the note to pass the last record, or give `busy` | Then a paused flusher stops the reader. It can sync the log through a descriptor for reading, and compare the bytes with the disk. The price is that it may see a commit just before the members do |
+| Hold a lock against writers during that sync | None is needed: every recovery adopts what is on the disk |
+| Recover afresh for each later session | An open snapshot must go on through that session's roots, so one memory has to span sessions. The log's descriptor is turned into each new log by `dup3` |
 
-The open questions are the cost of replaying a busy log in each such reader, a restore or a truncating compaction beside it, and a reader that is paused during that one sync.
+Copying the records into a private log would have made reuse harmless, but takes as much memory as the log, up to half a gigabyte.
+
+The kernel names only one of the shared locks on a byte, so one reader's lock could hide another's. Each therefore claims a range first. A reader who locks all those ranges on purpose can still hide the
+other onlookers' locks. Their old snapshots then expire as a rule, but can read an older row if a member holds an older snapshot still.
+
+## What the simulator found
+
+- After skipping to a later horizon, the index lacked the skipped changes, so cached pages passed for current.
+- A reader that had already reached a closed mark's horizon did not raise its own, and looked for entries in the next session's log.
+- It missed the end of the last epoch in that case too, and refused a sound increment.
+- **A later session's note proves nothing about an earlier record.** The reader had read a record whose write-back then failed, and which was evicted before the recovery. The next session's note lay past it. About one seed in a thousand of one scenario showed that.
+
+## What it cannot do
+
+It cannot see a commit that is ordered and not yet written, so it cannot settle one, nor ask a cluster for a round. It could put such a question by a lock, for a tender to answer by another.
+That would take up to a second for each snapshot, and was not built. Those calls give `busy`.
+
+A writer on the other side of an overlay does not see its locks. While that writer's note is there, the reader refuses. For one that has come and gone, every root now says that it keeps
+nothing below the oldest snapshot that its checkpoint found, so the reader's older snapshots expire.
+
+## Figures
+
+Single runs through Python, of an `-O1` build on a busy machine of 32 cores, on the gateway's database of 0.3 GB. The gateway made 25,000 commits a second under faults.
+
+| | an onlooker | a read-only member |
+|---|--:|--:|
+| a snapshot of the closed file, median µs | 14 | |
+| opening beside the gateway, with about 350 MB of log file, ms | 199 | 2.1 |
+| snapshots without a break, median and p99, µs | 484; 4,634 | 0.4; 1 |
+| one each second, median ms | 43 | 0.05 |
+
+So following that load takes about 4% of a core. A backup of 345 MiB took 1.9 s beside it, and its restored copy passed `check`.

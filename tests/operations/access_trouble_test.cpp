@@ -94,15 +94,14 @@ TEST_F(Users, TwoWhoMayWriteWorkSideBySideWhateverTheirUmask) {
   EXPECT_TRUE(first->succeeds());
 }
 
-TEST_F(Users, OneWhoMayOnlyReadDoesSoWhileNobodyWritesAndLeavesNothingInTheWay) {
+TEST_F(Users, OneWhoMayOnlyReadDoesSoWithOrWithoutWritersAndLeavesNothingInTheWay) {
   as_user(bob, [&] {
     EXPECT_TRUE(contents_of(path_) == expected_);
     EXPECT_THAT([&] { open(); }, FailsWith(Errc::read_only, "open the database read-only"));
   });
   EXPECT_FALSE(fs::exists(path_ + "-commits"));
   const Database writer = open();
-  as_user(bob,
-          [&] { EXPECT_THAT([&] { contents_of(path_); }, FailsWith(Errc::read_only, "open for writing")); });
+  as_user(bob, [&] { EXPECT_TRUE(contents_of(path_) == expected_); });
 }
 
 TEST_F(Users, OneWhoMayOnlyReadNeedsNoReadableSharedMemoryAfterACrash) {

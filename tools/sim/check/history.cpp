@@ -146,6 +146,7 @@ void History::settle(const Record& reader, Tick opened, Tick called) {
 void History::begin_epoch_after(size_t parent, Position durable) {
   acknowledge(std::exchange(seen_by_onlookers_, 0));
   in_doubt_.clear();
+  called_lost_ = UINT64_MAX;
   numbers_.clear();
   disclosed_ = nullptr;
   highest_known_ = durable;

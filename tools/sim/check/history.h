@@ -106,6 +106,8 @@ class History {
   // the members do, but no recovery may take that back.
   Record& begin_for_onlooker(int process, Position snapshot);
   void acknowledge_to_onlooker(size_t its_epoch, Position position);
+  void note_called_lost(Position position) { called_lost_ = std::min(called_lost_, position); }
+  Position called_lost() const { return called_lost_; }  // by an onlooker, in this epoch
   void call_commit(Record& record);
   void end_commit(Record& record, Record::Outcome outcome, Position position = 0);
   void acknowledge(Position position);
@@ -146,6 +148,7 @@ class History {
   std::vector<Position> durable_by_epoch_{0};
   std::map<size_t, Position> recovered_ends_;  // of the epochs whose recovery finished
   Position highest_known_ = 0;
+  Position called_lost_ = UINT64_MAX;
   Position seen_by_onlookers_ = 0;  // in this epoch
   const Record* disclosed_ = nullptr;
   Tick clock_ = 0;

@@ -53,13 +53,36 @@ void onlookers_at_the_tail(Plan& plan) {
                  {.step = "onlooker.syncs_tail", .fault = Fault::fail_write_back}};
 }
 
+// One sleeps with a record in its hands that is then evicted, and wakes to the note of the next session.
+void onlooker_with_lost_record(Plan& plan) {
+  onlookers_at_the_tail(plan);
+  plan.processes = 2;
+  plan.script = {{.step = "flush.before_sync", .fault = Fault::pause, .one_in = 3},
+                 {.step = "onlooker.waits_for_flush", .fault = Fault::kill_another},
+                 {.step = "onlooker.waits_for_flush", .fault = Fault::pause},
+                 {.step = "open.first", .fault = Fault::drop_cache},
+                 {.step = "commit.after_order", .fault = Fault::wake}};
+}
+
+// A closed mark whose sync failed is evicted after one of them has read it, and before another does.
+void onlookers_after_failed_close(Plan& plan) {
+  cast(plan, {3, 12, 8}, {{update, 1}, {read, 4}, {reopen, 1}});
+  plan.read_only_one_in = 2;
+  plan.barred_one_in = 1;
+  plan.script = {{.step = "close.before_mark", .fault = Fault::fail_sync},
+                 {.step = "onlooker.starts_at_mark"},
+                 {.step = "onlooker.before_lock", .fault = Fault::drop_cache}};
+}
+
 }  // namespace
 
 Scenarios onlookers_scenarios() {
   return {{"onlookers", onlookers},
           {"watching-onlookers", watching_onlookers},
           {"sleeping-onlookers", sleeping_onlookers},
-          {"onlookers-at-the-tail", onlookers_at_the_tail}};
+          {"onlookers-at-the-tail", onlookers_at_the_tail},
+          {"onlooker-with-lost-record", onlooker_with_lost_record},
+          {"onlookers-after-failed-close", onlookers_after_failed_close}};
 }
 
 }  // namespace wharf::sim

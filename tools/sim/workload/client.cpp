@@ -155,6 +155,9 @@ Record& Client::begin_record(const Snapshot& snapshot, Position floor, bool is_d
     world_.violate("transaction ", record.id, " began at ", position_text(position), ", after ",
                    position_text(floor), " had returned");
   }
+  if (position >= world_.history.called_lost() && !world_.injector.has_had_io_error())
+    world_.violate("the commit at ", position_text(world_.history.called_lost()),
+                   " was called lost while its session went on");
   world_.history.settle(record, handle_.opened, attempt_.called);
   if (is_durable) world_.history.acknowledge(position);
   if (record.id % 4 == 0) note_number(position, snapshot.point(), false);
@@ -402,7 +405,10 @@ void Client::ask_about_any_ticket() {
       return;
     }
   } catch (const Error& error) {
-    if (error.code() != Errc::outcome_unknown || record.epoch == history.epoch()) throw;
+    // An onlooker can tell that a commit is lost before any recovery has begun.
+    const bool is_too_early = record.epoch == history.epoch() && !world_.scheduler.process().looks_on;
+    if (error.code() != Errc::outcome_unknown || is_too_early) throw;
+    if (record.epoch == history.epoch()) history.note_called_lost(record.position);
     const bool was_refused = std::string_view(error.what()).find("with ticket") != std::string_view::npos;
     if (was_refused && must_be_known && !world_.injector.has_had_io_error() &&
         !world_.injector.disk_full_since(1))
