@@ -51,3 +51,10 @@ earlier ones. Keeping them with the environment would let one thread free anothe
 
 One growing file passed `ulimit -f`, and `SIGXFSZ` killed a program that only read. Now each 16 MiB block has a file of
 its own, and a block that no file can take stays in memory.
+
+## Under a memory limit, and past two million rows
+
+A reader in a container of 128 MB with a read-only root was killed in a scan of 300 MB. Copies that no file could take stayed in memory, up to a quarter of the *machine's*.
+That is now a quarter of the control group's, for the whole process, and files on tmpfs count too. The read then fails, and says what to change.
+
+The table of remembered copies stopped at 64 MiB, so each further scan of 3 million rows added about 60 MiB of files. Past 16 MiB the table is now an unnamed file itself, and has no limit.

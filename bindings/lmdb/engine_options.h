@@ -1,8 +1,7 @@
 #pragma once
 
+#include "common/environment.h"
 #include "common/label.h"
-#include "common/local_reads.h"
-#include "common/sandbox.h"
 #include "wharf/options.h"
 
 namespace wharf::lmdb {
@@ -11,6 +10,7 @@ namespace wharf::lmdb {
 inline Options engine_options(bool read_only = false) {
   return {.read_only = read_only,
           .timeout = std::chrono::nanoseconds::max(),
+          .allow_network_file_system = environment_allows_network_file_system(),
           .use_socket = sandbox_allows_sockets(),
           .local_reads = local_reads_from_environment(),
           .label = label_from_environment()};

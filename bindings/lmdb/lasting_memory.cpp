@@ -9,8 +9,11 @@
 #include <sys/statfs.h>
 
 #include <algorithm>
+#include <atomic>
 #include <deque>
 #include <tuple>
+
+#include "platform/process.h"
 
 namespace wharf::lmdb {
 namespace {
@@ -24,7 +27,9 @@ constexpr size_t lingering_bytes_max = 256 << 10;
 constexpr size_t huge_page_bytes = 2 << 20;
 constexpr size_t mapped_block_bytes_min = 8 * huge_page_bytes;
 
-constexpr const char* cannot_keep = "cannot keep what this transaction has read; use shorter transactions";
+constexpr const char* cannot_keep =
+    "cannot keep what this transaction has read; use shorter transactions, or set TMPDIR to a folder on a "
+    "disk with room";
 
 char* map(void* address, size_t bytes, int flags, int descriptor, int protection = PROT_READ | PROT_WRITE) {
   void* mapped = mmap(address, bytes, protection, flags, descriptor, 0);
@@ -51,6 +56,29 @@ Descriptor unnamed_file(const std::filesystem::path& folder, bool is_stored_to) 
   file = {};
   errno = ENOMEM;
   return file;
+}
+
+// Passing the limit on a file's size would be a signal. None, with errno set, if neither folder can hold it.
+Descriptor file_for_block(const std::filesystem::path& folder, size_t bytes, bool is_stored_to) {
+  if (rlimit limit{}; getrlimit(RLIMIT_FSIZE, &limit) == 0 && bytes > limit.rlim_cur) {
+    errno = EFBIG;
+    return {};
+  }
+  if (Descriptor file = unnamed_file(folder, is_stored_to)) return file;
+  std::error_code no_folder;
+  return unnamed_file(std::filesystem::temp_directory_path(no_folder), is_stored_to);
+}
+
+bool is_in_memory(const Descriptor& file) {
+  struct statfs status {};
+  return fstatfs(file.number(), &status) == 0 && status.f_type == TMPFS_MAGIC;
+}
+
+// Of the blocks that the kernel cannot evict.
+std::atomic<size_t> stranded_in_process = 0;
+
+size_t stranded_bytes_max() {
+  return platform::memory_limit() / 4;
 }
 
 // Sets errno if it returns false.
@@ -92,6 +120,13 @@ void FreeBlock::operator()(char* block) const {
   }
 }
 
+Block blank_block_on_disk(const std::filesystem::path& folder, size_t bytes) {
+  const Descriptor file = file_for_block(folder, bytes, true);
+  const bool fits = file && (!is_in_memory(file) || bytes <= stranded_bytes_max());
+  if (!fits || !try_allocate(file.number(), bytes)) return nullptr;
+  return {map(nullptr, bytes, MAP_SHARED, file.number()), {bytes, true}};
+}
+
 void LastingMemory::start_block(size_t bytes_min) {
   if (!outgrew_heap()) heap_bytes_ -= free_.size();
   free_ = {};
@@ -113,26 +148,22 @@ void LastingMemory::start_block(size_t bytes_min) {
   free_ = {blocks_.back().get(), bytes};
 }
 
-// LMDB needs no disk to read. So without one, blocks stay in memory, until that would endanger the machine.
 void LastingMemory::evict(std::span<char> block, bool is_blank) {
-  if (move_to_file(block, is_blank)) return;
-  const int cause = errno;
-  const auto memory_bytes = static_cast<size_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
-  if (stranded_bytes_ + block.size() > memory_bytes / 4) refuse(cause, cannot_keep);
-  stranded_bytes_ += block.size();
+  const Descriptor file = file_for_block(folder_, block.size(), is_blank);
+  if (!file || !move_to_file(block, file, is_blank)) return note_stranded(block.size(), errno);
+  if (is_in_memory(file)) note_stranded(block.size(), ENOMEM);
 }
 
-// Taking the room before any store through the mapping makes a full disk an error and not a signal. Passing the
-// limit on a file's size would be a signal too. Sets errno if it returns false.
-bool LastingMemory::move_to_file(std::span<char> block, bool is_blank) {
-  if (rlimit limit{}; getrlimit(RLIMIT_FSIZE, &limit) == 0 && block.size() > limit.rlim_cur) {
-    errno = EFBIG;
-    return false;
-  }
-  Descriptor file = unnamed_file(folder_, is_blank);
-  std::error_code no_folder;
-  if (!file) file = unnamed_file(std::filesystem::temp_directory_path(no_folder), is_blank);
-  if (!file) return false;
+// LMDB needs no disk to read. So without one, blocks stay in memory, until that could get the process killed.
+void LastingMemory::note_stranded(size_t bytes, int cause) {
+  if (stranded_in_process + bytes > stranded_bytes_max()) refuse(cause, cannot_keep);
+  stranded_in_process += bytes;
+  stranded_bytes_ += bytes;
+}
+
+// Taking the room before any store through the mapping makes a full disk an error and not a signal. Sets errno if it
+// returns false.
+bool LastingMemory::move_to_file(std::span<char> block, const Descriptor& file, bool is_blank) {
   if (is_blank ? !try_allocate(file.number(), block.size())
                : !try_write_all(file.number(), {block.data(), block.size()}))
     return false;
@@ -181,6 +212,7 @@ void LastingMemory::clear() noexcept {
   for_children_.clear();
   newest_ = {};
   free_ = {};
+  if (stranded_bytes_ != 0) stranded_in_process -= stranded_bytes_;
   heap_bytes_ = stranded_bytes_ = 0;
   last_is_evictable_ = false;
 }

@@ -25,6 +25,9 @@ struct FreeBlock {
 };
 using Block = std::unique_ptr<char, FreeBlock>;
 
+// Zeros in a file with no name, which the kernel may evict. A forked child shares them. Null if no disk can hold them.
+Block blank_block_on_disk(const std::filesystem::path& folder, size_t bytes);
+
 class LastingMemory {
  public:
   static constexpr size_t alignment = 8;
@@ -59,7 +62,8 @@ class LastingMemory {
  private:
   void start_block(size_t bytes_min);
   void evict(std::span<char> block, bool is_blank);
-  bool move_to_file(std::span<char> block, bool is_blank);
+  void note_stranded(size_t bytes, int cause);
+  bool move_to_file(std::span<char> block, const Descriptor& file, bool is_blank);
   bool holds_newest(const Block& block) const;
 
   const std::filesystem::path& folder_;
@@ -69,7 +73,7 @@ class LastingMemory {
   // For each writable block in a file, a private mapping of that file, which a child moves over it.
   std::vector<std::pair<char*, Block>> for_children_;
   size_t heap_bytes_ = 0;      // without what full blocks have left over
-  size_t stranded_bytes_ = 0;  // of blocks that no file could take
+  size_t stranded_bytes_ = 0;  // of blocks that no disk could take
   bool last_is_evictable_ = false;
   std::array<const char*, 16> newest_{};  // a ring, for the keys and values of eight rows
   size_t returns_ = 0;

@@ -4,11 +4,13 @@
 
 #include <algorithm>
 
+#include "platform/process.h"
+
 namespace wharf::lmdb {
 namespace {
 
 constexpr size_t slots_min = 1 << 10;
-constexpr size_t slots_max = 1 << 22;  // 64 MiB, for two million rows
+constexpr size_t heap_slots_max = 1 << 20;  // 16 MiB, for half a million rows
 
 uint64_t hash_of(uint64_t table, Bytes key) {
   return std::hash<Bytes>()(key) ^ table;
@@ -22,6 +24,7 @@ size_t key_offset(size_t value_bytes, size_t key_bytes) {
 }  // namespace
 
 std::optional<Row> ReturnedRows::look_up(uint64_t table, Bytes key) const {
+  if (is_parents_table()) return std::nullopt;
   const uint64_t hash = hash_of(table, key);
   for (size_t place = hash;; ++place) {
     const auto [found_hash, header] = slots_[place & (slots_.size() - 1)];
@@ -40,11 +43,24 @@ void ReturnedRows::insert(Slot slot) {
   slots_[place & (slots_.size() - 1)] = slot;
 }
 
-// A full table keeps what it has. Replacing rows would leave a repeated scan with no hits at all.
+// One in a file stays shared after a fork, and comes to name copies that the child lacks.
+bool ReturnedRows::is_parents_table() const {
+  return table_ && table_.get_deleter().mapped && made_in_fork_ != platform::fork_count();
+}
+
+// A table that cannot grow keeps what it has. Replacing rows would leave a repeated scan with no hits at all.
 bool ReturnedRows::make_room() {
+  if (is_parents_table()) forget();
   if (2 * remembered_ < slots_.size()) return true;
-  if (slots_.size() == slots_max) return false;
-  const auto old = std::exchange(slots_, std::vector<Slot>(std::max(slots_min, 2 * slots_.size())));
+  if (cannot_grow_) return false;
+  const size_t count = std::max(slots_min, 2 * slots_.size()), bytes = count * sizeof(Slot);
+  Block other =
+      count > heap_slots_max ? blank_block_on_disk(folder_, bytes) : Block(new char[bytes](), {bytes, false});
+  cannot_grow_ = !other;
+  if (cannot_grow_) return false;
+  table_.swap(other);
+  made_in_fork_ = platform::fork_count();
+  const std::span<Slot> old = std::exchange(slots_, {reinterpret_cast<Slot*>(table_.get()), count});
   for (const Slot& slot : old) {
     if (slot.header != nullptr) insert(slot);
   }
@@ -94,7 +110,9 @@ void ReturnedRows::check_unwritten() noexcept {
 }
 
 void ReturnedRows::forget() noexcept {
-  slots_ = std::vector<Slot>();
+  slots_ = {};
+  table_.reset();
+  cannot_grow_ = false;
   remembered_ = 0;
 }
 

@@ -12,7 +12,7 @@ namespace wharf::lmdb {
 class ReturnedRows {
  public:
   ReturnedRows(const std::filesystem::path& folder, bool unchanging)
-      : memory_(folder, !unchanging), unchanging_(unchanging) {}
+      : folder_(folder), memory_(folder, !unchanging), unchanging_(unchanging) {}
   ReturnedRows(const ReturnedRows&) = delete;
   ReturnedRows& operator=(const ReturnedRows&) = delete;
   ~ReturnedRows() { check_unwritten(); }
@@ -61,12 +61,17 @@ class ReturnedRows {
 
   void check_unwritten() noexcept;
   std::optional<Row> look_up(uint64_t table, Bytes key) const;
+  bool is_parents_table() const;
   bool make_room();
   void insert(Slot slot);
 
+  const std::filesystem::path& folder_;
   LastingMemory memory_;
   bool unchanging_;
-  std::vector<Slot> slots_;  // a hash table with linear probing
+  std::span<Slot> slots_;  // a hash table with linear probing
+  Block table_;            // which holds it
+  uint64_t made_in_fork_ = 0;
+  bool cannot_grow_ = false;
   size_t remembered_ = 0;
   const Watched* watched_ = nullptr;  // a list in memory_
 };

@@ -6,9 +6,8 @@
 #include <algorithm>
 #include <mutex>
 
+#include "common/environment.h"
 #include "common/label.h"
-#include "common/local_reads.h"
-#include "common/sandbox.h"
 #include "sqlite/errors.h"
 
 namespace wharf::sqlite {
@@ -53,12 +52,14 @@ std::optional<Handle::Entry> find_open(const std::string& path, bool read_only) 
 Handle::Handle(const std::string& path, bool read_only, bool create) {
   std::optional<Entry> entry = find_open(path, read_only);
   if (!entry) {
-    const Database database = Database::open(path, {.create = create,
-                                                    .read_only = read_only,
-                                                    .timeout = disk_timeout,
-                                                    .use_socket = sandbox_allows_sockets(),
-                                                    .local_reads = local_reads_from_environment(),
-                                                    .label = label_from_environment()});
+    const Database database =
+        Database::open(path, {.create = create,
+                              .read_only = read_only,
+                              .timeout = disk_timeout,
+                              .allow_network_file_system = environment_allows_network_file_system(),
+                              .use_socket = sandbox_allows_sockets(),
+                              .local_reads = local_reads_from_environment(),
+                              .label = label_from_environment()});
     entry = {path, file_at(path), read_only, database};
   }
   const std::lock_guard lock(registry().mutex);

@@ -4,6 +4,7 @@
 
 #include "api/state.h"
 #include "commands.h"
+#include "common/environment.h"
 #include "common/label.h"
 #include "formats/bytes.h"
 #include "platform/output.h"
@@ -16,7 +17,7 @@ constexpr const char* overview = R"(Examples:
   wharf scan port.db ships --prefix Au
   wharf backup port.db monday.bak
   (mdb_dump old; mdb_dump -a old) | wharf load port.db
-Each command has its own --help. All but restore work while others use the database, if you may write it.
+Each command has its own --help. All but restore work while others use the database.
 
 Exit codes:
   0  success                                   4  busy or timed out; try again
@@ -123,6 +124,7 @@ Options Program::options(Use use) const {
           .read_only = use == Use::read || use == Use::follow,
           .timeout = duration_of(timeout_seconds_),
           .interrupted = stop_requested,
+          .allow_network_file_system = environment_allows_network_file_system(),
           .read_alone_if_full = use != Use::follow,
           .use_socket = !no_socket_,
           .local_reads = local_reads_,
