@@ -1,0 +1,41 @@
+// Runs a command under a filter that kills it for the calls which a hardened service may not make. They are those of
+// systemd's groups @privileged, @resources, @debug and @mount that a program could make with no capability.
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <cstdio>
+
+#include "platform/call_filter.h"
+
+int main(int /*count*/, char** arguments) {
+  const std::vector<uint32_t> forbidden{SYS_fchown,
+                                        SYS_fchownat,
+                                        SYS_setfsuid,
+                                        SYS_setresuid,
+                                        SYS_setuid,
+                                        SYS_setgroups,
+                                        SYS_capset,
+                                        SYS_chroot,
+                                        SYS_quotactl,
+                                        SYS_bpf,
+                                        SYS_ioprio_set,
+                                        SYS_mbind,
+                                        SYS_migrate_pages,
+                                        SYS_move_pages,
+                                        SYS_sched_setaffinity,
+                                        SYS_sched_setattr,
+                                        SYS_sched_setparam,
+                                        SYS_sched_setscheduler,
+                                        SYS_set_mempolicy,
+                                        SYS_setpriority,
+                                        SYS_setrlimit,
+                                        SYS_perf_event_open,
+                                        SYS_pidfd_getfd,
+                                        SYS_ptrace,
+                                        SYS_mount,
+                                        SYS_umount2,
+                                        SYS_setns};
+  if (wharf::test::filter_calls(forbidden, SECCOMP_RET_KILL_PROCESS)) execvp(arguments[1], arguments + 1);
+  std::perror(arguments[1]);
+  return 126;
+}
