@@ -22,8 +22,8 @@ Until 0.4.0 such a reader recovered into its own memory, and held a lock that ke
 
 Copying the records into a private log would have made reuse harmless, but takes as much memory as the log, up to half a gigabyte.
 
-The kernel names only one of the shared locks on a byte, so one reader's lock could hide another's. Each therefore claims a range first. A reader who locks all those ranges on purpose can still hide the
-other onlookers' locks. Their old snapshots then expire as a rule, but can read an older row if a member holds an older snapshot still.
+The kernel names only one of the shared locks on a byte, so one reader's lock could hide another's. Each therefore claims a range first. The first version stopped there, so a program that locked those ranges could hide every onlooker, whose old snapshots might then read an older row.
+Now each snapshot also locks one byte in the order of positions, and a wider lock there keeps every version that it covers. That alone would do for checkpoints. The ranges stay because they give reports a snapshot's age, and 0.4.0's checkpoints honour only them.
 
 ## What the simulator found
 

@@ -16,7 +16,7 @@ void HeldPositions::hold(LogPosition position) {
 void HeldPositions::let_go(LogPosition position) noexcept {
   const auto found = holds_.find(position);
   if (--found->second.count != 0) return;
-  locks_.unlock(found->second.berth);
+  locks_.unlock(position, found->second.berth);
   holds_.erase(found);
 }
 

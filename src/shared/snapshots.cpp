@@ -23,6 +23,14 @@ constexpr int time_unit_bits = 26;
 constexpr uint64_t berth_bytes = uint64_t{2} << low_bits;
 static_assert(first_lock_byte + limits::slots_max * berth_bytes <= uint64_t{1} << 62);
 
+constexpr ByteRange pin_bytes{uint64_t{5} << 59, uint64_t{1} << 59};
+constexpr uint64_t positions_per_pin = 8;  // which no two records share
+static_assert(pin_bytes.offset + pin_bytes.size <= first_lock_byte);
+
+uint64_t pin_of(LogPosition position) {
+  return pin_bytes.offset + number_of(position) / positions_per_pin;
+}
+
 constexpr uint64_t lowest(int bits, uint64_t value) {
   return value & ((uint64_t{1} << bits) - 1);
 }
@@ -45,6 +53,25 @@ OpenSnapshot decode(ByteRange lock, Nanos now) {
           static_cast<Nanos>(units << time_unit_bits)};
 }
 
+void share_bytes(const platform::File& main, ByteRange bytes) {
+  if (!main.try_lock(bytes.offset, bytes.size, platform::LockKind::shared))
+    fail(Errc::busy, main.path(), "another program has locked the file");
+}
+
+// The kernel names any one lock in a range, so the search goes on at both sides of it.
+void for_each_lock(const platform::File& main, ByteRange whole, const std::function<void(ByteRange)>& visit) {
+  for (std::vector<ByteRange> left{whole}; !left.empty();) {
+    const ByteRange range = left.back();
+    left.pop_back();
+    const std::optional<ByteRange> lock = main.find_lock(range.offset, range.size);
+    if (!lock) continue;
+    reached("snapshot.lock_found");
+    visit(*lock);
+    if (lock->offset > range.offset) left.push_back({range.offset, lock->offset - range.offset});
+    if (lock->end() < range.end()) left.push_back({lock->end(), range.end() - lock->end()});
+  }
+}
+
 }  // namespace
 
 uint32_t SnapshotLocks::lock(LogPosition position) {
@@ -53,17 +80,26 @@ uint32_t SnapshotLocks::lock(LogPosition position) {
     free_.push_back(claimed_.emplace_back(claim_berth()));
   }
   const uint32_t berth = free_.back();
-  const ByteRange range = encode(berth, position, platform::now());
-  if (!main_.try_lock(range.offset, range.size, platform::LockKind::shared))
-    fail(Errc::busy, main_.path(), "another program has locked the file");
+  pins_.insert(pin_of(position));
   free_.pop_back();
+  try {
+    share_bytes(main_, encode(berth, position, platform::now()));
+    share_bytes(main_, {pin_of(position), 1});
+  } catch (...) {
+    unlock(position, berth);
+    throw;
+  }
   return berth;
 }
 
 // A berth whose lock stays is not used again.
-void SnapshotLocks::unlock(uint32_t berth) noexcept {
-  if (main_.errors().attempt("lock.snapshot", [&] { main_.unlock(first_byte_of(berth), berth_bytes - 1); }))
+void SnapshotLocks::unlock(LogPosition position, uint32_t berth) noexcept {
+  pins_.erase(pins_.find(pin_of(position)));
+  main_.errors().attempt("lock.snapshot", [&] {
+    if (!pins_.contains(pin_of(position))) main_.unlock(pin_of(position), 1);
+    main_.unlock(first_byte_of(berth), berth_bytes - 1);
     free_.push_back(berth);
+  });
 }
 
 // Of two who claim one berth, at least one sees the other. Under another program's lock on the whole file neither can, but
@@ -74,8 +110,7 @@ uint32_t SnapshotLocks::claim_berth() {
         platform::random_u64() % (sometimes("snapshot.few_berths") ? tries + 2 : limits::slots_max);
     if (std::ranges::count(claimed_, berth) != 0) continue;
     const uint64_t claim = first_byte_of(berth + 1) - 1;
-    if (!main_.try_lock(claim, 1, platform::LockKind::shared))
-      fail(Errc::busy, main_.path(), "another program has locked the file");
+    share_bytes(main_, {claim, 1});
     const std::optional<ByteRange> other = main_.find_lock(first_byte_of(berth), berth_bytes);
     if (!other || other->offset < first_lock_byte) return berth;
     main_.unlock(claim, 1);
@@ -84,7 +119,6 @@ uint32_t SnapshotLocks::claim_berth() {
        " snapshots open (limits::slots_max); close some");
 }
 
-// The kernel names any one lock in a range, so the search goes on at both sides of it.
 std::vector<OpenSnapshot> find_snapshots(const Region& region, const platform::File& main, LogPosition begin,
                                          LogPosition end) {
   const auto is_wanted = [&](LogPosition position) { return position >= begin && position < end; };
@@ -94,19 +128,24 @@ std::vector<OpenSnapshot> find_snapshots(const Region& region, const platform::F
     found.push_back({position, static_cast<uint32_t>(&slot - region->slots.data()),
                      now - static_cast<Nanos>(slot.snapshot_since.get())});
   });
-  for (std::vector<ByteRange> left{{first_lock_byte, limits::slots_max * berth_bytes}}; !left.empty();) {
-    const ByteRange range = left.back();
-    left.pop_back();
-    const std::optional<ByteRange> lock = main.find_lock(range.offset, range.size);
-    if (!lock) continue;
-    reached("snapshot.lock_found");
-    const bool is_ours =
-        lock->offset >= first_lock_byte && (lock->end() - first_lock_byte) % berth_bytes != 0;
-    if (const OpenSnapshot snapshot = decode(*lock, platform::now()); is_ours && is_wanted(snapshot.position))
-      found.push_back(snapshot);
-    if (lock->offset > range.offset) left.push_back({range.offset, lock->offset - range.offset});
-    if (lock->end() < range.end()) left.push_back({lock->end(), range.end() - lock->end()});
-  }
+  std::set<uint64_t> known_pins;
+  for_each_lock(main, {first_lock_byte, limits::slots_max * berth_bytes}, [&](ByteRange lock) {
+    if (lock.offset < first_lock_byte || (lock.end() - first_lock_byte) % berth_bytes == 0) return;
+    const OpenSnapshot snapshot = decode(lock, platform::now());
+    if (!is_wanted(snapshot.position)) return;
+    found.push_back(snapshot);
+    known_pins.insert(pin_of(snapshot.position));
+  });
+  for_each_lock(main, pin_bytes, [&](ByteRange lock) {
+    const auto position_at = [](uint64_t byte) {
+      return LogPosition{(std::clamp(byte, pin_bytes.offset, pin_bytes.end()) - pin_bytes.offset) *
+                         positions_per_pin};
+    };
+    const LogPosition first = std::max(position_at(lock.offset), begin),
+                      past = std::min(position_at(lock.end()), end);
+    if (first < past && (lock.size != 1 || !known_pins.contains(lock.offset)))
+      found.push_back({first, std::nullopt, 0, past - 1});
+  });
   return found;
 }
 

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "shared/region.h"
@@ -16,12 +17,15 @@ namespace wharf {
 //
 // The kernel names only one of the locks on a byte, so one shared lock could hide another. Hence each lies in a *berth*, a
 // range of bytes that its holder has claimed, and has then found empty.
+//
+// Anyone who may read the file could still lock a whole berth. So each snapshot also has a *pin*, a single byte in a range
+// that is in the order of positions. A lock that hides a pin counts as a snapshot at every position that it covers.
 class SnapshotLocks {
  public:
   explicit SnapshotLocks(const platform::File& main) : main_(main) {}
 
   uint32_t lock(LogPosition position);  // returns its berth
-  void unlock(uint32_t berth) noexcept;
+  void unlock(LogPosition position, uint32_t berth) noexcept;
 
  private:
   uint32_t claim_berth();
@@ -29,12 +33,14 @@ class SnapshotLocks {
   const platform::File& main_;
   std::vector<uint32_t> claimed_;
   std::vector<uint32_t> free_;  // of those
+  std::multiset<uint64_t> pins_;
 };
 
 struct OpenSnapshot {
   LogPosition position;
-  std::optional<uint32_t> slot;  // an onlooker has none
-  platform::Nanos age;           // for reports
+  std::optional<uint32_t> slot;    // an onlooker has none
+  platform::Nanos age;             // for reports
+  LogPosition through = position;  // there may be one at every position up to this
 };
 
 // Those of live handles, from `begin` up to `end`. It finds each that was posted before the call and is not

@@ -56,7 +56,9 @@ Snapshots::Snapshots(std::vector<LogPosition> positions) : positions_(std::move(
 
 bool Snapshots::any_between(LogPosition older, LogPosition newer) const {
   const auto first_to_see_older = std::ranges::upper_bound(positions_, older);
-  return first_to_see_older != positions_.end() && *first_to_see_older <= newer;
+  return (first_to_see_older != positions_.end() && *first_to_see_older <= newer) ||
+         std::ranges::any_of(stretches_,
+                             [&](auto stretch) { return stretch.first <= older && older < stretch.second; });
 }
 
 void join_versions(Versions& versions, const Snapshots& snapshots, Overlay& scratch) {

@@ -42,6 +42,8 @@ class Snapshots {
  public:
   Snapshots() = default;
   explicit Snapshots(std::vector<LogPosition> positions);
+  // There is also one at each position after `first`, which is among them, up to `last`.
+  void add_stretch(LogPosition first, LogPosition last) { stretches_.emplace_back(first, last); }
 
   std::span<const LogPosition> positions() const { return positions_; }
   LogPosition oldest() const { return positions_.empty() ? last_position : positions_.front(); }
@@ -51,6 +53,7 @@ class Snapshots {
 
  private:
   std::vector<LogPosition> positions_;
+  std::vector<std::pair<LogPosition, LogPosition>> stretches_;
 };
 
 // These take a page's versions oldest first.

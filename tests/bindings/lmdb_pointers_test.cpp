@@ -179,6 +179,19 @@ TEST_F(DropInPointers, ALongTransactionDoesNotCopyTheSameKeysForever) {
   mdb_txn_abort(reader);
 }
 
+// So many that the table of copies is in a file.
+TEST_F(DropInPointers, ALongTransactionReusesItsCopiesOfMillionsOfRows) {
+  constexpr size_t rows = 2'200'000;
+  MDB_txn* writer = begin();
+  put(writer, "!", std::string(40 << 20, 'v'));
+  for (size_t row = 0; row < rows; ++row) put(writer, key_of(row), "");
+  ASSERT_EQ(mdb_txn_commit(writer), 0);
+  MDB_txn* reader = begin(MDB_RDONLY);
+  const void* const last = scan(reader).back().second.mv_data;
+  EXPECT_EQ(get(reader, key_of(rows - 1)).data(), last);
+  mdb_txn_abort(reader);
+}
+
 TEST_F(DropInPointers, TheFirst32MiBCanBeCopiedJustAfterTheirTransactionEnds) {
   load(4000);
   MDB_txn* reader = begin(MDB_RDONLY);

@@ -61,6 +61,19 @@ case_a_read_only_volume_is_read_and_backed_up_beside_the_service() {
   expect Aurora "$(contained 2000 wharf get restored t ship)"
 }
 
+case_a_program_for_sqlite_reads_a_read_only_volume_beside_its_writer() {
+  [[ -d $build/sqlite ]] || skip "the SQLite extension was not built"
+  install -m 755 "$build/sqlite/wharf.so" wharf/lib
+  local sql=(env LD_PRELOAD=/wharf/lib/wharf.so python3 -c '
+import sqlite3, sys
+print(sqlite3.connect(sys.argv[1], uri=True).execute(sys.argv[2]).fetchall())')
+  contained 1000 "${sql[@]}" db "create table ships as select 'Aurora'"
+  serve service 1000
+  for name in db 'file:db?mode=ro'; do
+    expect Aurora "$(volume=ro contained 2000 "${sql[@]}" "$name" 'select * from ships')"
+  done
+}
+
 case_a_killed_backup_to_a_fuse_mount_stops_no_later_one() {
   serve service 1000
   ask service 'db.bulk_load(t, ((b"%04d" % n, os.urandom(4000)) for n in range(3000)))' >/dev/null

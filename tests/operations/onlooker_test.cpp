@@ -1,6 +1,7 @@
 // Readers without write access, beside writers.
 #include "base/fail.h"
 #include "operations/fixture.h"
+#include "platform/file.h"
 
 namespace wharf::test {
 namespace {
@@ -59,6 +60,17 @@ TEST_F(Onlooker, KeepsItsSnapshotsThroughResetsClosesAndCrashes) {
   EXPECT_TRUE(rows_in(std::move(of_log)) == second);
   EXPECT_TRUE(rows_in(std::move(of_closed_file)) == first_);
   EXPECT_TRUE(rows_in(reader.snapshot()) == last);
+}
+
+TEST_F(Onlooker, KeepsItsSnapshotUnderAnotherProgramsLock) {
+  const platform::File other = platform::File::open(path_, platform::Access::read).value();
+  ASSERT_TRUE(other.try_lock(uint64_t{5} << 59, uint64_t{3} << 59, platform::LockKind::shared));
+  const Database database = writer();
+  const Rows second = numbered_rows(100, 200, 77);
+  put_rows(database, "t", second);
+  Snapshot snapshot = onlooker().snapshot();
+  overwrite_often(database);
+  EXPECT_TRUE(rows_in(std::move(snapshot)) == second);
 }
 
 TEST_F(Onlooker, ThatIsPausedAtAnyStepHoldsUpNoOpenCommitOrClose) {
