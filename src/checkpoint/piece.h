@@ -15,6 +15,7 @@
 
 #include "checkpoint/fence.h"
 #include "files/marks.h"
+#include "read/page_builder.h"
 #include "store/root_writer.h"
 #include "store/version.h"
 
@@ -38,6 +39,7 @@ struct PieceTools {
   Grid grid;
   platform::File writer;  // its sync hears of every failed write-back since its last
   Fence fence;
+  PageBuilder pages;
   uint64_t cost = 0;  // of all that its pieces have sent to the disk; see request_cost
   // For a first opener whom nobody has joined yet. No late write can come
   // then, so its roots can be named in the file's header, and need no room in the log.

@@ -40,13 +40,12 @@ Placer::Placer(const Log& log, const FileSet& files, Marks& marks, LogKeeper& ke
       timeout_(timeout),
       slot_(region_),
       appender_(log, slot_),
-      tools_(log, files, marks, slot_, appender_),
-      stored_(log, files) {}
+      tools_(log, files, marks, slot_, appender_) {}
 
 bool Placer::has_group_of(PageId id) {
   for (;;) {
     try {
-      return stored_.has_group_of(id);
+      return tools_.pages.has_group_of(id);
     } catch (const Overtaken&) {
       reached("place.looks_again");
     }

@@ -13,7 +13,6 @@
 #pragma once
 
 #include "checkpoint/log_keeper.h"
-#include "read/page_builder.h"
 
 namespace wharf {
 
@@ -54,7 +53,6 @@ class Placer {
   OwnSlot slot_;
   Appender appender_;
   PieceTools tools_;
-  PageBuilder stored_;
 };
 
 }  // namespace wharf

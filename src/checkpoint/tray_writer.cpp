@@ -44,6 +44,7 @@ bool TrayWriter::take(uint32_t group, GroupVersions& versions) {
     caught([&] { sound = read_slot(piece_.file(), grid_, sheaf, sheaf.slot_of(group), bytes_); }, Errc::io);
     piece_.show_progress();
     if (sound != SoundCopy::first) piece_.note_damage();
+    if (sound == SoundCopy::none && sheaf.is_mirror()) continue;
     if (sound == SoundCopy::none) return false;
     for_each_in_slot(bytes_.span(), [&](PageId page, const VersionHeader& header, ByteSpan delta) {
       if (grid_.group_of(page) == group)
@@ -116,16 +117,18 @@ void TrayWriter::join(PageVersions& versions) const {
   piece_.show_progress();
 }
 
-Sheaf TrayWriter::write(const PageVersions& versions) {
+Sheaf write_sheaf(RootWriter& piece, const PageVersions& versions) {
+  const Grid& grid = piece.grid();
   if (stored_bytes(versions) > SheafRef::bytes_max / 2) {
-    fail(Errc::io, piece_.file().path(), "has too many changes near page ", versions.front().page,
+    fail(Errc::io, piece.file().path(), "has too many changes near page ", versions.front().page,
          " that damage keeps out of their places; check the disk, and salvage the database");
   }
-  Sheaf sheaf{encode_sheaf(versions, grid_, bytes_), std::vector<uint64_t>(groups_per_tray(grid_) / 64)};
-  for (const PageVersion& one : versions) sheaf.add(grid_.group_of(one.page));
-  std::ranges::fill(bytes_.extend(grid_.offset_of_block(sheaf.blocks(grid_)) - sheaf.bytes), '\0');
-  sheaf.copies.first = piece_.write(bytes_).blocks(grid_).first;
-  sheaf.copies.second = piece_.write(bytes_).blocks(grid_).first;
+  Buffer bytes;
+  Sheaf sheaf{encode_sheaf(versions, grid, bytes), std::vector<uint64_t>(groups_per_tray(grid) / 64)};
+  for (const PageVersion& one : versions) sheaf.add(grid.group_of(one.page));
+  std::ranges::fill(bytes.extend(grid.offset_of_block(sheaf.blocks(grid)) - sheaf.bytes), '\0');
+  sheaf.copies.first = piece.write(bytes).blocks(grid).first;
+  sheaf.copies.second = piece.write(bytes).blocks(grid).first;
   return sheaf;
 }
 
@@ -133,18 +136,22 @@ void TrayWriter::finish() {
   if (added_.empty()) return;
   reached("sweep.writes_sheaf");
   const uint32_t number = tray_of_page(added_.front().page);
+  piece_.trays().get_past_loss(number);
   Tray tray = piece_.trays().at(number);
+  const Tray mirrors(tray.begin(), std::ranges::find_if_not(tray, &Sheaf::is_mirror));
+  tray.erase(tray.begin(), tray.begin() + std::ssize(mirrors));
   for (const size_t kept = choose_sheaves(tray, stored_bytes(added_), grid_, scramble(piece_.root().serial));
        tray.size() > kept; tray.pop_back()) {
     PageVersions older;
     const bool seems_damaged =
-        tray.size() < piece_.trays().sheaves_max(number) && sometimes("sweep.leaves_sheaf");
+        mirrors.size() + tray.size() < piece_.trays().sheaves_max(number) && sometimes("sweep.leaves_sheaf");
     if (seems_damaged || !read_all(tray.back(), older)) break;
     reached("sweep.merges_sheaves");
     std::ranges::move(older, std::back_inserter(added_));
   }
   join(added_);
-  tray.push_back(write(added_));
+  tray.push_back(write_sheaf(piece_, added_));
+  tray.insert(tray.begin(), mirrors.begin(), mirrors.end());
   piece_.trays().set(number, std::move(tray));
   added_.clear();
 }

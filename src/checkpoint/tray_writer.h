@@ -27,7 +27,6 @@ class TrayWriter {
  private:
   bool read_all(const Sheaf& sheaf, PageVersions& into);
   void join(PageVersions& versions) const;
-  Sheaf write(const PageVersions& versions);
   uint32_t tray_of_page(PageId page) const { return tray_of(grid_, grid_.group_of(page)); }
 
   RootWriter& piece_;
@@ -40,5 +39,6 @@ class TrayWriter {
 // Moves the group's versions to the end of `into`.
 void move_versions(const Grid& grid, uint32_t group, GroupVersions& versions, PageVersions& into);
 uint64_t stored_bytes(const PageVersions& versions);
+Sheaf write_sheaf(RootWriter& piece, const PageVersions& versions);  // both copies. No tray lists it yet
 
 }  // namespace wharf

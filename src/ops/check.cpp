@@ -11,6 +11,7 @@
 #include "store/audit.h"
 #include "tree/hidden.h"
 #include "tree/leaks.h"
+#include "tree/listed_trees.h"
 #include "txn/merge.h"
 
 namespace wharf {
@@ -110,6 +111,20 @@ void blame_tables_for_layers(PageReader& pages, std::span<tree::Damage> damages)
   }
 }
 
+// Reads get past such damage, so the walk of the trees does not meet it.
+void check_mirrored_pages(CheckReport& report, Pager& pager, PageReader& pages) {
+  PageBuilder builder(pager.log(), pager.files());
+  std::vector<char> page(report.page_bytes);
+  for (const PageId id : tree::catalogue_pages(pages)) {
+    const uint64_t before = builder.mirror_reads();
+    builder.read(id, LogPosition{report.position}, true, page);
+    if (builder.mirror_reads() == before) continue;
+    report.damage.push_back({id, file_offset_of(pager, id), "the catalogue",
+                             "it is damaged or unreadable. Its mirror is sound, so nothing is lost; check "
+                             "the disk, and compact the database to mend it"});
+  }
+}
+
 // One thread keeps up with the default pace.
 uint32_t team_size(const Region& region, const Pace& pace) {
   constexpr int size_max = 8;
@@ -143,6 +158,8 @@ CheckReport check_database(Database& database, const Pace& pace) {
   report.log_doubts = region->counters.log_doubts.get();
   report.note_failures = region->counters.note_failures.get();
 
+  unrecorded("the walk of the trees reports worse damage",
+             [&] { check_mirrored_pages(report, pager, *lane); });
   uint64_t pages_expected = 0;
   unrecorded("the check reports any damage", [&] {  // with leaks, to count them would take a check of its own
     if (!tree::may_have_leaks(tree::read_root_record(*lane)))

@@ -9,7 +9,7 @@ constexpr size_t known_trays_max = 256;  // with pages of 4 KiB, that is at most
 
 }  // namespace
 
-void TrayReader::find_in_tray(const Root& root, uint32_t group) {
+void TrayReader::find_in_tray(const Root& root, uint32_t group, bool with_mirrors) {
   const uint32_t number = tray_of(grid_, group);
   if (known_.size() <= number % known_trays_max) known_.resize(number % known_trays_max + 1);
   Known& known = known_[number % known_trays_max];
@@ -26,7 +26,7 @@ void TrayReader::find_in_tray(const Root& root, uint32_t group) {
     known.number = number;
   }
   for (const Sheaf& sheaf : known.tray) {
-    if (!sheaf.has(group)) continue;
+    if (!sheaf.has(group) || (sheaf.is_mirror() && !with_mirrors)) continue;
     Held& held = held_.at(found_++);
     held.sheaf = &sheaf;
     held.start = grid_.offset_of_block(sheaf.copies.first);

@@ -12,9 +12,11 @@ class TrayReader {
       : file_(file), reader_(reader), grid_(grid) {}
 
   // Finds the sheaves that may have the group, for the calls below.
-  void find(const Root& root, uint32_t group) {
+  void find(const Root& root, uint32_t group, bool with_mirrors = false) {
     found_ = 0;
-    if (!root.trays.sheet.is_empty()) find_in_tray(root, group);
+    const SheetRef& top = root.trays.sheet;
+    const bool has_only_mirrors = top.is_stored() && top.most == 0;
+    if (!top.is_empty() && (with_mirrors || !has_only_mirrors)) find_in_tray(root, group, with_mirrors);
   }
   bool has_any() const { return found_ != 0; }
 
@@ -46,7 +48,7 @@ class TrayReader {
     Buffer bytes;  // the slot, once fetched
   };
 
-  void find_in_tray(const Root& root, uint32_t group);
+  void find_in_tray(const Root& root, uint32_t group, bool with_mirrors);
   bool fetch_slot(Held& held, bool quickly);
 
   const platform::File& file_;

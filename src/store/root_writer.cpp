@@ -25,7 +25,7 @@ RootWriter::RootWriter(const platform::File& file, const Grid& grid, Root last, 
       root_(std::move(last)),
       map_(source_, root_.map),
       free_(source_, root_),
-      trays_(source_, root_.trays, [this](Extent blocks) { release(blocks); }) {
+      trays_(source_, root_.trays, root_.page_limit, [this](Extent blocks) { release(blocks); }) {
   free_.release(copies);
 }
 

@@ -101,6 +101,12 @@ void SheetTree::change(Position position, bool empty) {
   if (position.level < top_.height) change(parent_of(position));
 }
 
+void SheetTree::give_up(uint64_t leaf, const SheetRef& stand_in) {
+  change({0, leaf});
+  changed_.erase({0, leaf});
+  entry_for({0, leaf}) = stand_in;
+}
+
 size_t SheetTree::count_sheets_to_write() {
   size_t count = 0;
   for (auto& [position, empty] : changed_) {

@@ -78,7 +78,9 @@ class SheetTree {
 
   // The sheet will be written again, or left out if it is a leaf and is `empty`.
   void change(Position position, bool empty = false);
-  void cover(uint64_t leaf);  // makes the tree high enough to have it
+  void give_up(uint64_t leaf, const SheetRef& stand_in);  // which has no copies. The leaf must have a parent
+  void cover(uint64_t leaf);                              // makes the tree high enough to have it
+  uint64_t leaves_max() const { return uint64_t{1} << bits_ * top_.height; }  // at this height
   bool is_changed(Position position) const { return changed_.contains(position); }
   size_t changed_count() const { return changed_.size(); }
   // The copies of the sheets that were changed since the last call, which the next root does not reach.

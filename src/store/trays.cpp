@@ -61,7 +61,8 @@ TrayAsRead read_tray(const platform::File& file, const Grid& grid,
     Sheaf& unknown =
         read.tray.emplace_back(Sheaf{{.newest = last_position}, std::vector<uint64_t>(bits_bytes(grid) / 8)});
     for (uint32_t group = 0; group < groups_per_tray(grid); ++group) {
-      if (!ref.is_stored() || (ref.total & stretch_bit(grid, group)) != 0) unknown.add(group);
+      if ((!ref.is_stored() && ref.total == 0) || (ref.total & stretch_bit(grid, group)) != 0)
+        unknown.add(group);
     }
   }
   return read;
@@ -83,10 +84,60 @@ const Tray& Trays::at(uint32_t number) {
   return load(number).tray;
 }
 
+bool Trays::has_changes(uint32_t group) {
+  return std::ranges::any_of(at(tray_of(source_.grid, group)),
+                             [&](const Sheaf& sheaf) { return !sheaf.is_mirror() && sheaf.has(group); });
+}
+
+bool Trays::has_mirror(uint32_t group) {
+  return std::ranges::any_of(at(tray_of(source_.grid, group)),
+                             [&](const Sheaf& sheaf) { return sheaf.is_mirror() && sheaf.has(group); });
+}
+
 void Trays::fail_damaged(uint32_t number) const {
   fail(Errc::io, source_.file.path(), "cannot read the tray of the pages from ",
        source_.grid.first_page(number * groups_per_tray(source_.grid)),
        ", in both copies; check the disk, and salvage the database if this lasts");
+}
+
+// The first leaf's reference then stands for all that is lost. A group that it covers keeps no other versions, since
+// those may be older than the lost ones.
+void Trays::give_up_second_leaf(uint32_t number) {
+  reached("tray.gives_up_leaf");
+  const Grid& grid = source_.grid;
+  const uint32_t first_group = number * groups_per_tray(grid);
+  Tray known = at(number);
+  SheetRef lost = SheetRef::lost();
+  for (uint32_t place = 0;
+       place < groups_per_tray(grid) && first_group + place <= grid.group_of(page_limit_ - 1); ++place) {
+    const auto covers = [&](const Sheaf& sheaf) { return sheaf.is_unknown() && sheaf.has(place); };
+    lost.total |= std::ranges::any_of(known, covers) ? stretch_bit(grid, place) : 0;
+  }
+  if (lost.total == 0) lost = {};
+  std::erase_if(known, [](const Sheaf& sheaf) { return sheaf.is_unknown(); });
+
+  const uint64_t leaf = uint64_t{number} * leaves_per_tray;
+  tree_.give_up(leaf, lost);
+  tree_.give_up(leaf + 1, {});
+  Tray& tray = (trays_[number] = read_tray(source_.file, grid, {lost, {}})).tray;
+  for (Sheaf& sheaf : known) {
+    for (uint32_t place = 0; place < groups_per_tray(grid); ++place) {
+      if ((lost.total & stretch_bit(grid, place)) != 0) sheaf.remove(place);
+    }
+    tray.push_back(std::move(sheaf));
+  }
+  note_changed(number);
+}
+
+void Trays::get_past_loss(uint32_t number) {
+  const TrayAsRead& read = load(number);
+  if (read.sound[1] != SoundCopy::none || read.unreadable) return;
+  give_up_second_leaf(number);
+  // Now, while the page limit still tells which of the others were in use.
+  for (uint64_t leaf = 1; leaf < tree_.leaves_max(); leaf += leaves_per_tray) {
+    if (const SheetRef ref = tree_.ref_at({0, leaf}); !ref.is_stored() && !ref.is_empty())
+      give_up_second_leaf(leaf / leaves_per_tray);
+  }
 }
 
 // Nothing can follow what the second leaf lists.
@@ -118,8 +169,9 @@ void Trays::note_changed(uint32_t number) {
 std::optional<uint32_t> Trays::next_group(uint32_t from) {
   const uint32_t number = tray_of(source_.grid, from);
   const Tray& tray = at(number);
-  for (uint32_t group = from; !tray.empty() && tray_of(source_.grid, group) == number; ++group) {
-    if (has_group(tray, group)) return group;
+  if (std::ranges::all_of(tray, &Sheaf::is_mirror)) return std::nullopt;
+  for (uint32_t group = from; tray_of(source_.grid, group) == number; ++group) {
+    if (has_changes(group)) return group;
   }
   return std::nullopt;
 }
@@ -163,6 +215,7 @@ TreeTop Trays::write(const SheetTree::Place& place) {
       store<SheafRef>(at, sheaf);
       std::memcpy(at + sizeof(SheafRef), sheaf.groups.data(), bits_bytes(source_.grid));
       at += sizeof(SheafRef) + bits_bytes(source_.grid);
+      if (sheaf.is_mirror()) continue;  // its loss costs nothing
       ref.most = std::max(ref.most, number_of(sheaf.newest));
       for (uint32_t group = 0; group < groups_per_tray(source_.grid); ++group)
         ref.total |= sheaf.has(group) ? stretch_bit(source_.grid, group) : 0;

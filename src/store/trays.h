@@ -5,9 +5,12 @@
 // for every group whose versions in it still count. Whoever moves a group's versions into its line clears its bits in the
 // same root, so no sheaf is ever changed.
 //
+// A sheaf with no stamp is a *mirror*. It has no changes, only whole copies of pages as their lines have them, for readers
+// who find those damaged (checkpoint/mirrors.h). Mirrors come first in the list.
+//
 // The list lies in two leaves of a tree of sheets. The second is empty as a rule, and is there so that the list can go on
 // while the first cannot be read. In a leaf's reference, `most` is the highest stamp in its sheaves, and `total` has a bit for
-// each 64th of the groups, which is set if they have any. That bounds what its loss can cost.
+// each 64th of the groups, which is set if they have changes for any. That bounds what its loss can cost.
 #pragma once
 
 #include "base/fail.h"
@@ -35,6 +38,7 @@ struct Sheaf : SheafRef {
 
   // It stands for all that a leaf lists, of which neither copy is sound.
   bool is_unknown() const { return slots == 0; }
+  bool is_mirror() const { return newest == no_position; }
   // The group is one of its tray's.
   bool has(uint32_t group) const { return (groups[group / 64 & (groups.size() - 1)] >> group % 64 & 1) != 0; }
   void add(uint32_t group) { groups[group / 64 & (groups.size() - 1)] |= uint64_t{1} << group % 64; }
@@ -62,13 +66,18 @@ TrayAsRead read_tray(const platform::File& file, const Grid& grid,
 // One root's trays, and the changes that the next root makes to them. A leaf with no sound copy stays as it is.
 class Trays {
  public:
-  Trays(const SheetSource& source, const TreeTop& top, std::function<void(Extent)> release)
-      : source_(source), tree_(source, top), release_(std::move(release)) {}
+  Trays(const SheetSource& source, const TreeTop& top, PageId page_limit, std::function<void(Extent)> release)
+      : source_(source), tree_(source, top), page_limit_(page_limit), release_(std::move(release)) {}
 
   const Tray& at(uint32_t number);
   bool has(uint32_t group) { return has_group(at(tray_of(source_.grid, group)), group); }
-  std::optional<uint32_t> next_group(uint32_t from);  // that it has, in the same tray
+  bool has_changes(uint32_t group);
+  bool has_mirror(uint32_t group);
+  std::optional<uint32_t> next_group(uint32_t from);  // that it has changes for, in the same tray
 
+  // Call it before adding to the list. Nothing can follow a second leaf whose copies both have wrong bytes, so that is
+  // marked as lost for good. So are all leaves that a lost index sheet led to.
+  void get_past_loss(uint32_t number);
   size_t sheaves_max(uint32_t number);
 
   // These two release the blocks of each sheaf that is left out, or has no group left. They fail with Errc::io if that
@@ -85,10 +94,12 @@ class Trays {
   TrayAsRead& load(uint32_t number);
   std::span<const Sheaf> sheaves_in(uint64_t leaf);
   void note_changed(uint32_t number);
+  void give_up_second_leaf(uint32_t number);
   [[noreturn]] void fail_damaged(uint32_t number) const;
 
   const SheetSource& source_;
   SheetTree tree_;
+  PageId page_limit_;  // of the last root
   std::function<void(Extent)> release_;
   std::map<uint32_t, TrayAsRead> trays_;  // that have been read
 };

@@ -33,6 +33,12 @@ void keep_seen(Versions& versions, Overlay& overlay, Seen is_seen) {
   versions.resize(kept);
 }
 
+Version encode_version(VersionHeader::Kind kind, const char* old_body, ByteSpan page) {
+  const auto delta = std::make_unique_for_overwrite<char[]>(delta_bytes_max(page.size()));
+  const size_t bytes = encode_delta(old_body, body_of(page), delta.get());
+  return {{kind, header_of(page).stamp, header_of(page).checksum}, {delta.get(), bytes}};
+}
+
 }  // namespace
 
 void apply_version(const VersionHeader& version, ByteSpan delta, PageId id, MutableBytes page) {
@@ -45,9 +51,11 @@ void apply_version(const VersionHeader& version, ByteSpan delta, PageId id, Muta
 }
 
 Version version_between(ByteSpan from, ByteSpan to) {
-  const auto delta = std::make_unique_for_overwrite<char[]>(delta_bytes_max(to.size()));
-  const size_t bytes = encode_delta(body_of(from).data(), body_of(to), delta.get());
-  return {{VersionHeader::delta, header_of(to).stamp, header_of(to).checksum}, {delta.get(), bytes}};
+  return encode_version(VersionHeader::delta, body_of(from).data(), to);
+}
+
+Version whole_version(ByteSpan page) {
+  return encode_version(VersionHeader::whole, nullptr, page);
 }
 
 Snapshots::Snapshots(std::vector<LogPosition> positions) : positions_(std::move(positions)) {

@@ -36,6 +36,7 @@ using Versions = std::vector<Version>;  // of one page, in the order in which th
 void apply_version(const VersionHeader& version, ByteSpan delta, PageId id, MutableBytes page);
 // The version that turns the page `from` into `to`.
 Version version_between(ByteSpan from, ByteSpan to);
+Version whole_version(ByteSpan page);
 
 // The open snapshots, in rising order.
 class Snapshots {

@@ -1,8 +1,35 @@
 #include "tree/listed_trees.h"
 
+#include <set>
+
+#include "tree/node.h"
 #include "tree/tables.h"
 
 namespace wharf::tree {
+namespace {
+
+void add_descendants(PageReader& pages, const Node& node, std::set<PageId>& into) {
+  for (uint32_t index = 0; !node.is_leaf() && index <= node.count(); ++index) {
+    if (into.insert(node.child(index)).second && node.level() > 1)
+      add_descendants(pages, read_child(pages, node, index).node, into);
+  }
+}
+
+}  // namespace
+
+std::vector<PageId> catalogue_pages(PageReader& pages) {
+  std::set<PageId> found{root_page};
+  RootRecord root{};
+  caught([&] { root = read_root_record(pages); }, Errc::corrupt, Errc::io);
+  if (root.has_space_page != 0) found.insert(space_page);
+  for (const auto field : catalogue_roots) {
+    if (root.*field == 0 || field == &RootRecord::epochs_root) continue;
+    found.insert(root.*field);
+    caught([&] { add_descendants(pages, read_node(pages, root.*field).node, found); }, Errc::corrupt,
+           Errc::io);
+  }
+  return {found.begin(), found.end()};
+}
 
 PageId ListedTree::root(PageReader& pages) const {
   if (field != nullptr) return read_root_record(pages).*field;

@@ -25,4 +25,8 @@ inline constexpr std::array catalogue_roots{&RootRecord::names_root,   &RootReco
 
 std::vector<ListedTree> list_trees(PageReader& pages);  // the catalogue's first
 
+// The root page, the space page and the nodes of the catalogue's trees, in rising order, but for those that damage hides.
+// The epochs are left out, since no table needs them. It reads no leaf that has a parent.
+std::vector<PageId> catalogue_pages(PageReader& pages);
+
 }  // namespace wharf::tree

@@ -889,6 +889,13 @@ TEST_F(Salvage, ListsEveryKeyIfItCannotTellWhetherALargeTransactionLiesOverThem)
   });
   Database::open(path_, {.read_only = true});  // whose close stores it
   spoil(tree::root_page);
+  const platform::File file = open_file(path_);
+  spoil(read_root(file, grid, marked_root()).value().trays.sheet.copies);  // and so its mirror
+  Line line;
+  ASSERT_TRUE(MapReader(file, grid).read(line_place(tree::root_page), line));
+  for (const Part& bundle : line.bundles) {  // which may have it whole
+    if (bundle.has(tree::root_page)) overwrite(path_, bundle.place.offset(), "XXXX");
+  }
   const SalvageReport report = salvage(path_, target_);
   EXPECT_TRUE(contents_of(target_)["first"] == older.at("first"));
   EXPECT_THAT(report.losses, lists_all_of("first", is_unvouched));

@@ -56,14 +56,16 @@ class TraysInUse : public Api {
     return platform::File::open(name, platform::Access::write).value();
   }
 
-  // The first tray's sheet, and the first block of each of its sheaves.
+  // The first tray's sheet, and the first block of each of its sheaves that has changes.
   std::vector<Copies> tray_blocks(const std::string& name) const {
     const platform::File file = open_file(name);
     const SheetRef ref = LeafFinder(file, grid_).find(root_of(file).trays, 0);
     Tray tray;
     EXPECT_EQ(read_tray_leaf(file, grid_, ref, tray), SoundCopy::first);
     std::vector<Copies> blocks{ref.copies};
-    for (const Sheaf& sheaf : tray) blocks.push_back(sheaf.copies);
+    for (const Sheaf& sheaf : tray) {
+      if (!sheaf.is_mirror()) blocks.push_back(sheaf.copies);
+    }
     return blocks;
   }
   void zero(const std::string& name, uint32_t block) const {
@@ -116,12 +118,14 @@ TEST_F(TraysInUse, RowsAndSnapshotsSurviveMergesAndEmptying) {
   EXPECT_TRUE(rows() == model_);
 }
 
-TEST_F(TraysInUse, CompactionEmptiesThemAndTakesTheirFlagAway) {
-  EXPECT_EQ(root_of(open_file(closed_copy())).features, 0);
+TEST_F(TraysInUse, CompactionEmptiesThemOfChanges) {
+  const auto newest_change = [&] { return root_of(open_file(closed_copy())).trays.sheet.most; };
+  EXPECT_EQ(newest_change(), 0);
   change_and_checkpoint(40);
+  EXPECT_GT(newest_change(), 0);
   EXPECT_EQ(root_of(open_file(closed_copy())).features, trays_feature);
   compact(db(), {.pace = {.bytes_per_second = 0}});
-  EXPECT_EQ(root_of(open_file(closed_copy())).features, 0);
+  EXPECT_EQ(newest_change(), 0);
   EXPECT_TRUE(rows() == model_);
 }
 
@@ -198,6 +202,58 @@ TEST_P(TrayDamage, InBothCopiesServesNoOldRowAndStopsNoCheckpoint) {
   open_file(name).write(grid_.offset_of_block(sheaf.second), block);
   Database database = Database::open(name, options_);
   EXPECT_TRUE(rows_in(database) == model_);
+}
+
+// Of the trays' index sheet, or else of the second tray's second leaf.
+class TrayLoss : public TraysInUse, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(, TrayLoss, testing::Bool());
+
+TEST_P(TrayLoss, ServesNoOldRowAndStopsNoCheckpoint) {
+  const bool loses_index = GetParam();
+  change_and_checkpoint(100);
+  const std::string name = closed_copy();
+  const auto leaf = [&](uint64_t number) {
+    const platform::File file = open_file(name);
+    return LeafFinder(file, grid_).find(root_of(file).trays, number).copies;
+  };
+  const auto change_and_lose = [&](Copies sheet, const std::function<void()>& then) {
+    ASSERT_NE(sheet.first, 0);
+    Database database = Database::open(name, options_);
+    for (int change = 0; change < 100; ++change) {
+      const std::string key = key_of(change * 300);
+      database.update([&](Transaction& transaction) {
+        transaction.put(table_, key, model_[key].replace(0, 8, patterned(8, random_.next())));
+      });
+    }
+    std::string block(grid_.page_bytes, '\0');
+    open_file(name).read(grid_.offset_of_block(sheet.first), block);
+    for (const uint32_t copy : {sheet.first, sheet.second}) zero(name, copy);
+    database.checkpoint();
+    database.close();
+    if (!then) return;
+    open_file(name).write(grid_.offset_of_block(sheet.first), block);
+    then();
+  };
+  if (loses_index) {
+    change_and_lose(root_of(open_file(name)).trays.sheet.copies, {});
+  } else {  // which is used only while the first is damaged
+    change_and_lose(leaf(2), [&] { change_and_lose(leaf(3), {}); });
+  }
+
+  works([&] {
+    Database database = Database::open(name, options_);
+    for (uint64_t row = 0; row < row_count; row += 300)
+      works([&] { EXPECT_EQ(database.snapshot().get(table_, key_of(row)), model_[key_of(row)]); });
+  });
+  EXPECT_THAT(salvage(name, name + "-salvaged").losses, testing::Not(IsEmpty()));
+  if (loses_index) return;
+  Database database = Database::open(name, options_);
+  const Rows more = numbered_rows(2000, 400);
+  const Table other = database.table("other");
+  database.update([&](Transaction& transaction) { put_all(transaction, other, more); });
+  database.checkpoint();
+  Snapshot snapshot = database.snapshot();
+  EXPECT_TRUE(rows_of(snapshot, other) == more);
 }
 
 TEST_F(TraysInUse, SalvageReadsThemAndSaysWhenItCannot) {

@@ -1,0 +1,15 @@
+// Keeps two more copies of the pages that every table needs: the root page, the space page and the catalogue's trees.
+//
+// They lie in *mirrors* (store/trays.h). A piece that changes a group's line takes its mirror along, which also mends a
+// damaged page, and then makes a new one for the same root. So no root has a mirror that is older than its line.
+#pragma once
+
+#include "read/page_builder.h"
+#include "store/root_writer.h"
+
+namespace wharf {
+
+// Call it once the piece has set all its lines. `pages` reads through the root before.
+void renew_mirrors(RootWriter& piece, PageBuilder& pages);
+
+}  // namespace wharf
