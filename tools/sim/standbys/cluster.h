@@ -47,6 +47,11 @@ struct Host {
   bool is_restored = false;  // so its next relay goes on from the image
 };
 
+// Some orders of events need sessions that outlast one fault after another, and commits that travel one at a time.
+inline bool has_long_sessions(const Plan& plan) {
+  return plan.focus == "failovers" && plan.seed / 2 % 2 == 0;
+}
+
 struct Cluster {
   explicit Cluster(World& of_world);
 

@@ -14,6 +14,10 @@ constexpr Nanos settling_time_max = 15 * second;
 cluster::Settings choose_settings(World& world) {
   using std::chrono::milliseconds;
   Random& random = world.random;
+  if (has_long_sessions(world.plan)) {
+    return {.heartbeat = milliseconds(5), .silence = milliseconds(20), .link_timeout = milliseconds(300),
+            .etcd_poll = milliseconds(15), .message_bytes = 1, .window_bytes = 1};
+  }
   return {.heartbeat = milliseconds(5),
           .silence = milliseconds(random.pick({12, 30})),
           .link_timeout = milliseconds(random.pick({30, 200, 200})),

@@ -36,6 +36,10 @@ Meddler::Meddler(Cluster& cluster)
     weights_.push_back(each.weights[kind] * random_.pick<uint64_t>({0, 1, 4}));
   ++weights_[0];
   next_at_ = soon(gap_max_);
+  if (!has_long_sessions(world_.plan)) return;
+  const auto other = random_.pick({&Meddler::call_election, &Meddler::cut_power, &Meddler::put_back_disk, &Meddler::restore});
+  std::ranges::transform(strikes, weights_.begin(), [&](const Strike& each) { return each.act == &Meddler::depose || each.act == other; });
+  ambush_one_in_ = other == &Meddler::call_election ? 4 : 20;
 }
 
 // Elections are short, so faults at random times would seldom fall inside one.
@@ -159,7 +163,9 @@ bool Meddler::may_forget(const Host& host) {
 // Forgetting matters most if a second host has missed the same commits, and the third then fails.
 void Meddler::forget_soon(Host& host, const std::function<void()>& forget) {
   const Nanos time = soon(random_.one_in(2) ? outage_max / 4 : outage_max);
-  if (const Host& other = any_host(); !random_.one_in(3)) part(primary(), other, time);
+  const Host& other = cluster_.hosts[(host.index + random_.between(1, 2)) % host_count];
+  const Nanos parted_until = time + random_.pick({0, 5, 30}) * millisecond;
+  if (!random_.one_in(4)) part(primary(), other, parted_until);
   is_about_to_forget_ = true;
   later_.emplace(time, [this, &host, forget] {
     is_about_to_forget_ = host.wants_image = false;
@@ -170,7 +176,12 @@ void Meddler::forget_soon(Host& host, const std::function<void()>& forget) {
     world_.count("cluster.", "forgot");
     kill_all_on(host);
     forget();
-    if (random_.one_in(2)) later_.emplace(soon(5 * millisecond), [this] { strike(any_host()); });
+    if (random_.one_in(6)) {
+      for (Host& each : cluster_.hosts) cut_power(each);
+    }
+    later_.emplace(soon(random_.pick({5, 30}) * millisecond), [this] {
+      cluster_.by_quorum && random_.one_in(2) ? depose(primary()) : strike(any_host());
+    });
   });
 }
 
