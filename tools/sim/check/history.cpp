@@ -1,6 +1,7 @@
 #include "check/history.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/fail.h"
 #include "shared/generation.h"
