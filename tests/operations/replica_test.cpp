@@ -6,6 +6,7 @@
 #include <future>
 
 #include "api/state.h"
+#include "history/backup_tokens.h"
 #include "operations/fixture.h"
 #include "replica/copy_receiver.h"
 #include "replica/copy_sender.h"
@@ -761,6 +762,20 @@ TEST_F(Nodes, AnIncrementHasAFreePageThatACopyPutToUseAsItWas) {
   backup(b().db, dir_.file("increment"), {.since = full.next_since, .pace = full_speed});
   restore({dir_.file("full"), dir_.file("increment")}, dir_.file("restored"));
   EXPECT_EQ(contents_of(Database::open(dir_.file("restored")).snapshot()), contents_of(a().db.snapshot()));
+}
+
+TEST_F(Nodes, AnIncrementTakesNoTokenForAPositionBeforeItsSession) {
+  start_lagging();
+  put_rows(a().db, "t", numbered_rows(200, 100));
+  a_.emplace(a_path_);
+  put_rows(a().db, "u", first_rows_);
+  const SessionHeader& session = pager_of(a().db).log().region().header();
+  const LogPosition earlier = start_of(session.first_generation) - 64;
+  // What another session's token can be by chance.
+  const uint64_t token =
+      backup_token({.tag = session.salt, .end = earlier}, session.database_id, earlier, earlier);
+  EXPECT_EQ(backup(a().db, dir_.file("increment"), {.since = token, .pace = full_speed}).pages,
+            backup(a().db, dir_.file("full"), {.pace = full_speed}).pages);
 }
 
 TEST_F(Nodes, AnIncrementOfFilesThatWerePutBackRestoresNothingThatTheyLack) {

@@ -15,8 +15,12 @@ cluster::Settings choose_settings(World& world) {
   using std::chrono::milliseconds;
   Random& random = world.random;
   if (has_long_sessions(world.plan)) {
-    return {.heartbeat = milliseconds(5), .silence = milliseconds(20), .link_timeout = milliseconds(300),
-            .etcd_poll = milliseconds(15), .message_bytes = 1, .window_bytes = 1};
+    return {.heartbeat = milliseconds(5),
+            .silence = milliseconds(20),
+            .link_timeout = milliseconds(300),
+            .etcd_poll = milliseconds(15),
+            .message_bytes = 1,
+            .window_bytes = 1};
   }
   return {.heartbeat = milliseconds(5),
           .silence = milliseconds(random.pick({12, 30})),

@@ -37,8 +37,11 @@ Meddler::Meddler(Cluster& cluster)
   ++weights_[0];
   next_at_ = soon(gap_max_);
   if (!has_long_sessions(world_.plan)) return;
-  const auto other = random_.pick({&Meddler::call_election, &Meddler::cut_power, &Meddler::put_back_disk, &Meddler::restore});
-  std::ranges::transform(strikes, weights_.begin(), [&](const Strike& each) { return each.act == &Meddler::depose || each.act == other; });
+  const auto other = random_.pick(
+      {&Meddler::call_election, &Meddler::cut_power, &Meddler::put_back_disk, &Meddler::restore});
+  std::ranges::transform(strikes, weights_.begin(), [&](const Strike& each) {
+    return each.act == &Meddler::depose || each.act == other;
+  });
   ambush_one_in_ = other == &Meddler::call_election ? 4 : 20;
 }
 
@@ -180,7 +183,7 @@ void Meddler::forget_soon(Host& host, const std::function<void()>& forget) {
       for (Host& each : cluster_.hosts) cut_power(each);
     }
     later_.emplace(soon(random_.pick({5, 30}) * millisecond), [this] {
-      cluster_.by_quorum && random_.one_in(2) ? depose(primary()) : strike(any_host());
+      cluster_.by_quorum&& random_.one_in(2) ? depose(primary()) : strike(any_host());
     });
   });
 }
