@@ -16,5 +16,5 @@ Our first form also left half of the disk's room to the main file. That made swe
 We had expected the first change alone to do. Learning the cap from a failed allocation was not built: the first failure is already the stall.
 The figure comes from `statfs`, so a quota is still found only by failing, after which the window narrows as before.
 
-`Mounts.CheckpointsKeepThePaceThatASmallDiskAllows` guards the first change. The other two were seen only by the script, which is in release 0.3.0 as
+`Mounts.CheckpointsKeepThePaceThatASmallDiskAllows` guards the first change, and `tests/pager/segments_test.cpp` the other two. The script is in release 0.3.0 as
 `tests/known_issues/core/commit-waits-for-a-whole-sweep-on-a-full-disk.sh`.

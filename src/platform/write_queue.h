@@ -3,13 +3,15 @@
 
 #include <cstdint>
 
+#include "base/error_log.h"
+
 namespace wharf::platform {
 
 // For one thread at a time. To end one takes tens of milliseconds, and a process that dies with one keeps its locks for
-// that long. If the system refuses to make it, writes go without.
+// that long. If the system refuses to make it, that is recorded, and writes go without.
 class WriteQueue {
  public:
-  WriteQueue();
+  explicit WriteQueue(const ErrorLog& errors);
   WriteQueue(const WriteQueue&) = delete;
   WriteQueue& operator=(const WriteQueue&) = delete;
   ~WriteQueue() { end(); }

@@ -1,11 +1,15 @@
 // The disk space of the log's segments.
 #include <fcntl.h>
 #include <gtest/gtest.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <filesystem>
+#include <thread>
 
+#include "checkpoint/load.h"
 #include "pager/pager.h"
+#include "platform/call_filter.h"
 #include "platform/instrumented/hooks.h"
 #include "support/temp_dir.h"
 
@@ -87,6 +91,29 @@ TEST_F(SegmentsTest, ACheckpointUsesAReserveThatCannotGrowWithTheDatabase) {
   EXPECT_EQ(generation_of(pager_.ordered()), current + 1);
 }
 
+// A sweep on a full disk logs many roots, and the log would fill before it had ended.
+TEST_F(SegmentsTest, ACapThatComesFromTheDiskLeavesHalfASegmentForRoots) {
+  const uint64_t segment_bytes = region_.header().segment_bytes;
+  EXPECT_EQ(current_load(pager_.log()).cap, (segments_.count_for_commits() - 1) * segment_bytes);
+  region_->segments.disk_holds.set(reserve_segments_min + 4);
+  EXPECT_EQ(current_load(pager_.log()).cap, 2 * segment_bytes + segment_bytes / 2);
+}
+
+TEST_F(SegmentsTest, ACommitOnAFullDiskWaitsForNoSweepIfANewHeaderFreesSegments) {
+  const Pager::LanePtr lane = pager_.lane();
+  for (int generations = 0; generations < 4; ++generations) open_generation();
+  const LogPosition swept_to = pager_.durable();
+  for (int generations = 0; generations < 3; ++generations) open_generation();
+  const Reset reset = pager_.log().reset();
+  reset.aim_at(swept_to);
+  reset.raise(swept_to);
+  region_->segments.lacks_space.set(1);
+
+  EXPECT_TRUE(lane->committer().free_disk_space(pager_.deadline()));
+  EXPECT_EQ(reset.reusable_below(), generation_of(swept_to));
+  EXPECT_LE(region_->checkpoint.sweep.awaited.load(), swept_to);
+}
+
 TEST_F(SegmentsTest, ZerosWhoseSyncFailedDoNotCount) {
   ASSERT_TRUE(segments_.has_whole_reserve());
   instrumented::on_step([](std::string_view step) {
@@ -105,7 +132,7 @@ TEST_F(SegmentsTest, DirectZerosCoverOneStepOfEachCopyWithOrWithoutAQueue) {
   instrumented::on_step([&](std::string_view name) {
     if (name == "segments.before_fill") ++cached_fills;
   });
-  platform::WriteQueue queue;
+  platform::WriteQueue queue(region_.errors());
   for (const uint32_t segment : {1, 2}) {
     for (const uint32_t copy : {0, 1})
       pager_.log().file().write(segments_.file_offset(segment, copy), std::string(step + 1, 'x'));
@@ -120,6 +147,43 @@ TEST_F(SegmentsTest, DirectZerosCoverOneStepOfEachCopyWithOrWithoutAQueue) {
   const int direct = open((dir_.file() + "-commits").c_str(), O_RDONLY | O_DIRECT);
   EXPECT_EQ(cached_fills, direct >= 0 ? 0 : 4);
   if (direct >= 0) close(direct);
+}
+
+// Other zeros in their place would let records in, which those could then land on.
+TEST_F(SegmentsTest, ZerosThatCannotBeWaitedForDoNotCountAndAreNotWrittenAgainMeanwhile) {
+  ASSERT_TRUE(segments_.has_whole_reserve());
+  bool is_filtered = false;
+  instrumented::on_step([&](std::string_view step) {
+    if (step == "zeros.queued")
+      is_filtered = test::filter_calls({SYS_io_getevents}, SECCOMP_RET_ERRNO | EPERM);
+  });
+  platform::WriteQueue queue(region_.errors());
+  std::optional<Error> error;
+  std::thread([&] {
+    error = caught([&] { space_.try_zero(1, 1, SegmentSpace::Directly{&queue}); }, Errc::io);
+  }).join();
+  if (!is_filtered) GTEST_SKIP() << "this host has no queued direct writes, or no filters";
+  EXPECT_TRUE(error.has_value());
+  EXPECT_EQ(space_.zeroed(1), 0);
+  while (!space_.try_zero(1, 1)) platform::sleep_for(platform::millisecond);
+}
+
+struct NamesOfErrors final : ErrorLog {
+  void record(const char* name, std::string_view /*message*/) const noexcept override { last = name; }
+  mutable std::string_view last;
+};
+
+TEST_F(SegmentsTest, AQueuedWriteThatFailsIsRecorded) {
+  const NamesOfErrors errors;
+  bool was_queued = false;
+  instrumented::on_step([&](std::string_view step) { was_queued |= step == "zeros.queued"; });
+  platform::File file = pager_.log().file().with_own_sync();
+  file.record_errors_in(errors);
+  platform::WriteQueue queue(errors);
+  const platform::ByteRange past_any_file{(uint64_t{1} << 63) - cache_page_bytes, 2 * cache_page_bytes};
+  EXPECT_FALSE(file.try_sync_zeros_directly({&past_any_file, 1}, SegmentSpace::guard_byte(0), &queue));
+  if (!was_queued) GTEST_SKIP() << "this host has no queued direct writes";
+  EXPECT_EQ(errors.last, "disk.write");
 }
 
 // The lock stands for a write that the kernel still has, of a process that has died.

@@ -6,8 +6,10 @@
 
 #include <algorithm>
 #include <array>
+#include <system_error>
 
 #include "base/fail.h"
+#include "base/hooks.h"
 #include "platform/file.h"
 #include "platform/linux/affinity.h"
 #include "platform/linux/description.h"
@@ -20,8 +22,12 @@ namespace {
 constexpr size_t requests_max = 2;
 alignas(4096) std::array<char, File::direct_zeros_max> zeros;  // never written, so it takes no memory
 
-// Whether all were written whole. Nullopt if some may still be under way.
-std::optional<bool> queue_zeros(aio_context_t context, int descriptor, std::span<const ByteRange> places) {
+struct Outcome {
+  int error = 0;  // none if all were written whole
+  bool is_under_way = false;
+};
+
+Outcome queue_zeros(aio_context_t context, int descriptor, std::span<const ByteRange> places) {
   std::array<iocb, requests_max> requests{};
   std::array<iocb*, requests_max> list{};
   for (size_t index = 0; index < places.size(); ++index) {
@@ -33,19 +39,24 @@ std::optional<bool> queue_zeros(aio_context_t context, int descriptor, std::span
     request.aio_offset = static_cast<int64_t>(places[index].offset);
   }
   long left = syscall(SYS_io_submit, context, places.size(), list.data());
-  bool is_whole = left == std::ssize(places);
+  int error = left < 0 ? errno : left < std::ssize(places) ? EAGAIN : 0;
+  reached("zeros.queued");
   for (io_event event{}; left > 0; --left) {
     if (uninterrupted([&] { return syscall(SYS_io_getevents, context, 1, 1, &event, nullptr); }) != 1)
-      return std::nullopt;
-    is_whole &= event.res == static_cast<int64_t>(event.data);
+      return {.error = errno, .is_under_way = true};
+    if (event.res != static_cast<int64_t>(event.data))
+      error = event.res < 0 ? static_cast<int>(-event.res) : EIO;
   }
-  return is_whole;
+  return {.error = error};
 }
 
 }  // namespace
 
-WriteQueue::WriteQueue() : made_in_(fork_count()) {
-  if (!has_call_filter()) syscall(SYS_io_setup, requests_max, &context_);
+WriteQueue::WriteQueue(const ErrorLog& errors) : made_in_(fork_count()) {
+  if (has_call_filter() || syscall(SYS_io_setup, requests_max, &context_) == 0) return;
+  const std::string cause = std::generic_category().message(errno);
+  errors.record("disk.queue", concat("the system refuses a queue for writes (", cause,
+                                     "), so commits are slower while the log grows; see fs.aio-max-nr"));
 }
 
 bool WriteQueue::works() const {
@@ -71,9 +82,14 @@ bool File::try_sync_zeros_directly(std::span<const ByteRange> places, uint64_t g
     for (const ByteRange range : places) own.write(range.offset, ByteSpan(zeros).first(range.size));
   };
   if (queue != nullptr && queue->works()) {
-    const std::optional<bool> is_whole = queue_zeros(queue->context_, own.checked_descriptor(), places);
-    if (!is_whole) queue->end();
-    if (!is_whole.value_or(false)) return false;
+    const Outcome outcome = queue_zeros(queue->context_, own.checked_descriptor(), places);
+    // A filter of system calls may have come meanwhile. The guard then goes with the kernel's last reference to the file.
+    if (outcome.is_under_way) {
+      own.description_->spare_locks();
+      queue->end();
+      fail_on_disk("disk.write", outcome.error, "wait for a write");
+    }
+    if (outcome.error != 0) return succeeds([&] { fail_on_disk("disk.write", outcome.error, "write"); });
   } else if (!succeeds(write_each)) {
     return false;
   }
