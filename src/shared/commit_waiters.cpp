@@ -7,7 +7,7 @@ namespace {
 
 constexpr uint64_t channels_per_bell = 32;
 constexpr uint64_t commit_channels = channels_per_bell * NodeState::commit_bell_count;
-constexpr int commit_fan_out = 2;
+constexpr int commit_fan_out = 4;
 
 BellState& bell_of_commit(NodeState& node, CommitNumber number) {
   return node.commit_bells[number % commit_channels / channels_per_bell];

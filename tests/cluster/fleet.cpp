@@ -107,13 +107,6 @@ void Site::signal(int number) const {
   if (const std::optional<pid_t> id = spare()) ::kill(*id, number);
 }
 
-std::optional<pid_t> Site::spare() const {
-  const std::string relay = std::to_string(relay_.value().id());
-  pid_t id = 0;
-  std::ifstream("/proc/" + relay + "/task/" + relay + "/children") >> id;
-  return id > 0 ? std::optional(id) : std::nullopt;
-}
-
 void Site::check() {
   if (!relay_) return;
   relay_->poll();

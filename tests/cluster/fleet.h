@@ -44,7 +44,7 @@ class Site {
   void kill();
   void signal(int number) const;  // the relay and its spare
   void signal_relay(int number) const { relay_.value().signal(number); }
-  std::optional<pid_t> spare() const;
+  std::optional<pid_t> spare() const { return relay_.value().child(); }
   void check();  // throws if its relay has ended by itself
   size_t times_logged(const std::string& words) const;
   void await_log(const std::string& words, size_t times = 1);

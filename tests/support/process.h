@@ -11,7 +11,9 @@
 #include <csignal>
 #include <cstdio>
 #include <cstring>
+#include <fstream>
 #include <functional>
+#include <optional>
 #include <string>
 #include <system_error>
 
@@ -51,6 +53,13 @@ class Process {
   }
 
   pid_t id() const { return id_; }
+  // The first that its main thread has.
+  std::optional<pid_t> child() const {
+    const std::string own = std::to_string(id_);
+    pid_t found = 0;
+    if (!ended_) std::ifstream("/proc/" + own + "/task/" + own + "/children") >> found;
+    return found > 0 ? std::optional(found) : std::nullopt;
+  }
 
   void signal(int number) const {
     if (!ended_) ::kill(id_, number);

@@ -10,14 +10,23 @@ namespace bench::gateway {
 // worker is killed and started again.
 class Faults {
  public:
-  Faults(Run& run, uint64_t begin_ns);
+  // Processes that are no workers, and are as likely to be struck as one. They get SIGSTOP, SIGCONT or SIGKILL.
+  struct Others {
+    size_t count;
+    std::function<void(size_t index, int signal)> strike;
+  };
+
+  Faults(Run& run, uint64_t begin_ns, Others others = {});
   void tick(uint64_t time_ns);
   void resume_all();
 
  private:
-  std::optional<size_t> pick_running_worker();
+  // The others are numbered after the members.
+  std::optional<size_t> pick_running_victim();
+  void strike(size_t victim, int signal, const char* mark = "");
 
   Run& run_;
+  Others others_;
   Random random_;
   uint64_t next_stop_ns_;
   uint64_t next_kill_ns_;

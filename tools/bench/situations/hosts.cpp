@@ -10,6 +10,7 @@
 #include "gateway/schema.h"
 #include "harness/clock.h"
 #include "harness/system.h"
+#include "situations/delay_line.h"
 
 namespace bench::gateway {
 namespace {
@@ -114,6 +115,10 @@ bool Hosts::run_command(const std::vector<std::string>& words) const {
 
 void Hosts::found() {
   if (std::exchange(is_founded_, true)) return;
+  if (round_trip_ns_ != 0) {
+    delay_line_.emplace(
+        [&] { run_delay_line(std::span(port_holders_).last(count), port_holders_, round_trip_ns_ / 2); });
+  }
   const bool was_cut_short = fs::remove_all(folder_) != 0;
   for (const char* name : names) fs::create_directories(folder_ / name);
   if (was_cut_short) run_command({"leave", database_of(0)});
@@ -163,13 +168,14 @@ void Hosts::take_down(size_t host) {
 }
 
 void Hosts::start_missing_relays() {
+  const auto reached_at = std::span(addresses_).subspan(delay_line_ ? first_delayed_port : 0);
   for (size_t host = 0; host < count; ++host) {
     if (relays_[host]) continue;
     is_down_[host].set(false);
     relays_[host].emplace([&] {
       execute("wharf-relay",
               {database_of(host), "--key", folder_ / "key", "--name", names[host], "--listen",
-               addresses_[host], "--join", addresses_[0]},
+               addresses_[host], "--address", reached_at[host], "--join", reached_at[0]},
               log_of(host));
     });
   }
@@ -184,6 +190,11 @@ void Hosts::kill_relay(size_t host) {
 void Hosts::signal_relay(size_t host, int signal) {
   check_relays();
   if (auto& relay = relays_[host]) relay->signal(signal);
+}
+
+std::optional<pid_t> Hosts::spare_of(size_t host) const {
+  const auto& relay = relays_[host];
+  return relay ? relay->child() : std::nullopt;
 }
 
 void Hosts::check_relays() {

@@ -21,6 +21,7 @@ class Hosts {
   ~Hosts();  // leaves an ordinary database
 
   void use_quorum() { has_quorum_ = true; }  // which needs etcd
+  void set_round_trip(uint64_t added_ns) { round_trip_ns_ = added_ns; }
   bool has_quorum() const { return has_quorum_; }
   void found();  // once the data is loaded. With a quorum, it returns once all three vote
   void take_down(
@@ -29,6 +30,7 @@ class Hosts {
   void start_switch_to(size_t host);
   void kill_relay(size_t host);
   void signal_relay(size_t host, int signal);
+  std::optional<pid_t> spare_of(size_t host) const;
   void check_relays();  // throws if one has ended by itself
   uint64_t relay_cpu_ns(size_t host) const;
   size_t copies_taken_by(size_t host) const;
@@ -50,9 +52,13 @@ class Hosts {
   bool run_command(const std::vector<std::string>& words) const;
 
   std::filesystem::path directory_;
-  std::filesystem::path folder_;               // of all but the primary's database
-  std::array<int, count + 2> port_holders_{};  // the last two are etcd's
-  std::array<std::string, count + 2> addresses_;
+  std::filesystem::path folder_;  // of all but the primary's database
+  // Each relay's, then etcd's two, and then the delay line's for each relay.
+  static constexpr size_t first_delayed_port = count + 2;
+  std::array<int, first_delayed_port + count> port_holders_{};
+  std::array<std::string, first_delayed_port + count> addresses_;
+  uint64_t round_trip_ns_ = 0;
+  std::optional<wharf::test::Process> delay_line_;
   std::optional<wharf::test::Process> etcd_;
   SharedArray<Cell<bool>> is_down_{count};
   Shared<std::atomic<size_t>> last_primary_;

@@ -20,6 +20,15 @@ constexpr uint64_t report_ns = second_ns;
 constexpr uint64_t relay_fault_gap_ns = 2 * second_ns;
 constexpr std::array<uint64_t, 4> relay_pauses_ns{0, 0, 50 * millisecond_ns,
                                                   1500 * millisecond_ns};  // 0 is a kill
+constexpr std::string_view trip_word = "trip=";
+
+uint64_t round_trip_in(const std::string& word) {
+  std::istringstream number(word.substr(trip_word.size()));
+  double milliseconds = 0;
+  if (!(number >> milliseconds) || !number.eof() || milliseconds < 0 || milliseconds > 100)
+    throw std::runtime_error("'" + word + "' is no round trip from 0 to 100 ms");
+  return from_seconds(milliseconds / 1000);
+}
 
 bool is_standard_worker(const Board& board, size_t member) {
   return member < board.writer_count || (member == board.writer_count && board.settings.report_seconds > 0);
@@ -32,8 +41,11 @@ class WithStandbys : public WithGuests {
       : WithGuests(standby_count), hosts_(Hosts::of(settings)) {
     std::istringstream words(argument);
     for (std::string word; std::getline(words, word, ',');) {
-      if (word != "quorum" && !known.contains(word))
+      if (word.starts_with(trip_word)) {
+        hosts_->set_round_trip(round_trip_in(word));
+      } else if (word != "quorum" && !known.contains(word)) {
         throw std::runtime_error("that situation has no '" + word + "'");
+      }
       words_.insert(word);
     }
     if (has("quorum")) hosts_->use_quorum();
@@ -66,46 +78,60 @@ class WithStandbys : public WithGuests {
   std::set<std::string> words_;
 };
 
-// Until its time is up the relays are as they were, but for the last standby's if it is to be `away`.
-class CatchingUp final : public WithStandbys {
+// When its time is up every host comes back, and each guest times how long its standby then takes to be level.
+class WithReturn : public WithStandbys {
  public:
-  CatchingUp(const Settings& settings, const std::string& argument, bool away)
-      : WithStandbys(settings, argument, {}), away_(away) {}
+  WithReturn(const Settings& settings, const std::string& argument) : WithStandbys(settings, argument, {}) {}
 
-  void begin(Run& /*run*/) override {
-    if (away_) hosts().take_down(standby_count);
-    copies_before_ = hosts().copies_taken_by(standby_count);
-  }
-  void end(Run& /*run*/) override { hosts().start_missing_relays(); }
+  void end(Run& /*run*/) final { hosts().start_missing_relays(); }
 
-  Json figures(const Run& run) const override {
+ protected:
+  Json figures_of_return(const Run& run, const char* name) const {
     const Histogram times = guest_waits(run.board());
-    Json figures = {{"catch_up_seconds", to_seconds(times.max_ns())},
-                    {"copies", hosts().copies_taken_by(standby_count) - copies_before_},
-                    {"main_file_mb", to_mb(run.store().main_bytes())}};
+    Json figures = {{name, to_seconds(times.max_ns())}};
     if (times.count() != standby_count) figures["failure"] = "a standby did not catch up";
     figures.update(hosts().compare(run.store()));
     return figures;
   }
 
  private:
-  void run_guest(Run& run, size_t member) override {
+  void run_guest(Run& run, size_t member) final {
     await_begin(run);
     sleep_until(end_ns(run.board()));
     const uint64_t begin_ns = now_ns();
-    hosts().await_standby(host_of(member), run.store());
+    for (const size_t host : {host_of(member), size_t{0}}) hosts().await_standby(host, run.store());
     run.board().slots[member].waits.record(now_ns() - begin_ns);
   }
+};
 
+// Until its time is up the relays are as they were, but for the last standby's if it is to be `away`.
+class CatchingUp final : public WithReturn {
+ public:
+  CatchingUp(const Settings& settings, const std::string& argument, bool away)
+      : WithReturn(settings, argument), away_(away) {}
+
+  void begin(Run& /*run*/) override {
+    if (away_) hosts().take_down(standby_count);
+    copies_before_ = hosts().copies_taken_by(standby_count);
+  }
+
+  Json figures(const Run& run) const override {
+    Json figures = {{"copies", hosts().copies_taken_by(standby_count) - copies_before_},
+                    {"main_file_mb", to_mb(run.store().main_bytes())}};
+    figures.update(figures_of_return(run, "catch_up_seconds"));
+    return figures;
+  }
+
+ private:
   bool away_;
   size_t copies_before_ = 0;
 };
 
 // The primary loses its relay and every process. Its host comes back when the time is up.
-class Failover final : public WithStandbys {
+class Failover final : public WithReturn {
  public:
   Failover(const Settings& settings, const std::string& argument, bool planned)
-      : WithStandbys(settings, argument, {}), is_planned_(planned) {
+      : WithReturn(settings, argument), is_planned_(planned) {
     hosts().use_quorum();
   }
 
@@ -120,27 +146,17 @@ class Failover final : public WithStandbys {
       if (is_standard_worker(board, member) || board.roles[member] == Role::monitor) run.kill(member);
     }
   }
-  void end(Run& /*run*/) override { hosts().start_missing_relays(); }
 
   Json figures(const Run& run) const override {
     const Board& board = run.board();
     const uint64_t begin_ns = struck_at_ns_ - board.start_ns;
     Json figures = {
-        {"gap_ms", to_ms(board.activity.longest_gap_ns(begin_ns, end_ns(board) - board.start_ns))},
-        {"rejoin_seconds", to_seconds(guest_waits(board).max_ns())}};
-    figures.update(hosts().compare(run.store()));
+        {"gap_ms", to_ms(board.activity.longest_gap_ns(begin_ns, end_ns(board) - board.start_ns))}};
+    figures.update(figures_of_return(run, "rejoin_seconds"));
     return figures;
   }
 
  private:
-  void run_guest(Run& run, size_t member) override {
-    await_begin(run);
-    sleep_until(end_ns(run.board()));
-    const uint64_t begin_ns = now_ns();
-    for (size_t host = 0; host < Hosts::count; ++host) hosts().await_standby(host, run.store());
-    run.board().slots[member].waits.record(now_ns() - begin_ns);
-  }
-
   bool is_planned_;
   uint64_t struck_at_ns_ = 0;
 };
@@ -149,7 +165,7 @@ class Failover final : public WithStandbys {
 class Following final : public WithStandbys {
  public:
   Following(const Settings& settings, const std::string& argument)
-      : WithStandbys(settings, argument, {"faults", "all-faults"}),
+      : WithStandbys(settings, argument, {"faults", "relay-faults", "all-faults"}),
         random_(stream_for(mix(settings.seed, Hosts::count))) {}
 
   void adjust_roles(std::vector<Role>& roles) override {
@@ -173,6 +189,10 @@ class Following final : public WithStandbys {
 
   void begin(Run& run) override {
     if (has("faults") || has("all-faults")) faults_.emplace(run, now_ns());
+    if (has("relay-faults"))
+      faults_.emplace(
+          run, now_ns(),
+          Faults::Others{Hosts::count + 1, std::bind_front(&Following::strike, this, std::ref(run))});
     next_relay_fault_ns_ = has("all-faults") ? now_ns() + relay_fault_gap_ns / 2 : never_ns;
     for (size_t host = 0; host < Hosts::count; ++host) relay_cpu_ns_[host] = hosts().relay_cpu_ns(host);
   }
@@ -236,16 +256,29 @@ class Following final : public WithStandbys {
 
   void fault_a_relay(Run& run, uint64_t time_ns) {
     next_relay_fault_ns_ += relay_fault_gap_ns;
-    ++relay_faults_;
     victim_ = draw_below(random_, Hosts::count);
     const uint64_t pause_ns = relay_pauses_ns[draw_below(random_, relay_pauses_ns.size())];
-    run.mark(pause_ns == 0 ? "relay-kill" : "relay-stop");
-    if (pause_ns == 0) {
-      hosts().kill_relay(victim_);
-      return hosts().start_missing_relays();
+    strike(run, victim_, pause_ns == 0 ? SIGKILL : SIGSTOP);
+    if (pause_ns != 0) resume_ns_ = time_ns + pause_ns;
+  }
+
+  // The victim after the hosts' relays is the primary's spare.
+  void strike(Run& run, size_t victim, int signal) {
+    const std::string name = victim == Hosts::count             ? "spare"
+                             : victim == hosts().last_primary() ? "relay"
+                                                                : "standby-relay";
+    if (signal != SIGCONT) run.mark(name + (signal == SIGKILL ? "-kill" : "-stop"));
+    if (victim == Hosts::count) {
+      for (size_t host = 0; host < Hosts::count; ++host) {
+        if (const std::optional<pid_t> spare = hosts().spare_of(host)) kill(*spare, signal);
+      }
+    } else if (signal == SIGKILL) {
+      hosts().kill_relay(victim);
+      hosts().start_missing_relays();
+    } else {
+      hosts().signal_relay(victim, signal);
     }
-    hosts().signal_relay(victim_, SIGSTOP);
-    resume_ns_ = time_ns + pause_ns;
+    relay_faults_ += signal == SIGCONT ? 0 : 1;
   }
 
   void resume_relay() {
