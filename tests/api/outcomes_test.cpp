@@ -205,6 +205,19 @@ TEST_F(Outcome, AnotherProcesssUnknownOutcomeHoldsUpNoEarlierHandle) {
   board_->failing = false;
 }
 
+TEST_F(Outcome, EveryHandleSeesTheCommitOfACloseThatFailedToFlushIt) {
+  Database bystander = open();
+  ASSERT_TRUE(Child([&] {
+                Database own = open();
+                own.update(putting("before"));
+                board_->failing = true;
+                board_->ticket = own.update_deferred(putting("doubt"));
+                if (caught([&] { own.close(); }, Errc::outcome_unknown)) raise(SIGKILL);
+              }).is_killed());
+  board_->failing = false;
+  EXPECT_TRUE(has(bystander.snapshot(), "doubt"));
+}
+
 // At the first step the commit is not even in the index.
 TEST_F(Outcome, EveryHandleSeesADeadProcesssLastCommit) {
   Database bystander = open();

@@ -79,6 +79,48 @@ TEST_P(LogTwin, ARecoveryMendsTheHeaderOfTheSegmentInWhichItStarts) {
   }
 }
 
+// The last flush opens a segment whose header names a new horizon, but it is torn before that segment. The next session
+// reuses the segment, and so a later recovery begins at the old horizon.
+TEST_P(LogTwin, ARecoveryMendsWhatLiesBelowAHorizonThatOnlyAnOrphanNames) {
+  commit_and_crash();
+  ASSERT_TRUE(Child([&] {
+                std::atomic<bool> is_reset = false, holds_flush = false, is_held = false;
+                instrumented::on_step([&](std::string_view step) {
+                  for (; step == "checkpoint.after_reset"; pause()) is_reset = true;
+                  for (; step == "flush.before_write" && holds_flush; usleep(100)) is_held = true;
+                  if (step == "flush.before_sync" && read_file(log_).find("<orphan>") != std::string::npos)
+                    raise(SIGKILL);
+                });
+                Database database = open();
+                const Table table = database.table("late");
+                const auto defer = [&](const std::string& key, const std::string& value) {
+                  return database.update_deferred([&](Transaction& txn) { txn.put(table, key, value); });
+                };
+                const std::jthread checkpointer([&] { database.checkpoint(); });
+                while (!is_reset) usleep(100);
+                holds_flush = true;
+                for (std::ignore = defer("held", "value"); !is_held;) usleep(100);
+                const Generation torn = generation_of(LogPosition{defer("torn", "<torn>").position});
+                uint64_t row = 0;
+                while (generation_of(LogPosition{defer(key_of(row), patterned(1000, row)).position}) == torn)
+                  ++row;
+                const Ticket last = defer("orphan", "<orphan>");
+                holds_flush = false;
+                database.wait(last);
+              }).is_killed());
+  const std::string log = read_file(log_);
+  const auto harm_both = [&](uint64_t place) {
+    for (const uint64_t at : {place, other_copy(place, segment_bytes)}) overwrite(log_, at, "######");
+  };
+  const uint64_t first = place_of(0);
+  harm_both(log.find("<torn>"));
+  for (const uint64_t place : {first, other_copy(first, segment_bytes)}) {
+    overwrite(log_, place, "#");
+    crash_after(path_, options_, [&](Database& database) { expect_every_row(database); });
+    harm_both(log.find("<orphan>") / segment_bytes * segment_bytes);
+  }
+}
+
 TEST_P(LogTwin, ARecoveryReportsDamageToTheLastFlushOnce) {
   commit_and_crash();
   overwrite(log_, place_of(rows_.size() - 1), "#");
