@@ -35,7 +35,7 @@ Pager::CloseFailure flush_deferred(txn::Engine& engine) {
     const auto await = [&](const Deadline& deadline) {
       pager.outcomes().await(pager.lane()->committer(), last, deadline);
     };
-    if (is_node(pager.log().region()) && last != no_position) {
+    if (is_of_cluster(pager.log().region()) && last != no_position) {
       await_deferred(pager, pager.deadline());
     } else if (last > pager.durable()) {
       await(Deadline(Deadline::forever));

@@ -14,9 +14,9 @@ void EpochOpener::finish_build(Committer& committer) {
   reached("history.opens_epoch");
   const History history(region, draft);
   const Epoch own =
-      is_node(region) ? Epoch{tag_, region->log.indexed.point().commit + 1} : history.own_epoch();
+      is_of_cluster(region) ? Epoch{tag_, region->log.indexed.point().commit + 1} : history.own_epoch();
   Epoch ended = history.epoch_of(own.first - 1);
-  if (is_node(region)) ended.begin = no_position;
+  if (is_of_cluster(region)) ended.begin = no_position;
   tree::set_newest_epoch(draft, own);
   if (lacked_room_ != 0 || failed_reads_ == tries_max) reached("history.forgets");
   if (lacked_room_ == tries_max || failed_reads_ == tries_max) return;

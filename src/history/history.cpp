@@ -25,13 +25,13 @@ Epoch History::newest_on_node(CommitNumber last) const {
 }
 
 Epoch History::epoch_of(CommitNumber commit) const {
-  if (is_node(region_)) return newest_on_node(commit);
+  if (is_of_cluster(region_)) return newest_on_node(commit);
   const Epoch own = own_epoch();
   return commit >= own.first ? own : inherited_epoch();
 }
 
 std::optional<Epoch> History::search(const std::function<bool(const Epoch&)>& is_wanted) const {
-  if (is_node(region_)) {
+  if (is_of_cluster(region_)) {
     const Epoch newest = newest_on_node(confirmed(region_).commit);
     return is_wanted(newest) ? newest : tree::search_ended_epochs(pages_(), is_wanted);
   }
@@ -43,7 +43,7 @@ std::optional<Epoch> History::search(const std::function<bool(const Epoch&)>& is
 }
 
 bool History::has_forgotten_any() const {
-  const CommitNumber own_first = is_node(region_) ? newest_on_node(0).first : own_epoch().first;
+  const CommitNumber own_first = is_of_cluster(region_) ? newest_on_node(0).first : own_epoch().first;
   uint64_t known = 0;
   search([&](const Epoch& epoch) {
     if (epoch.first < own_first) known += epoch.last - epoch.first + 1;
@@ -107,7 +107,7 @@ Finding History::find_on_node(const std::function<CommitNumber(uint64_t tag)>& n
 }
 
 Finding History::find(Point point) const {
-  if (is_node(region_)) {
+  if (is_of_cluster(region_)) {
     const bool is_passed = point.number <= confirmed(region_).commit;
     const Finding found =
         find_on_node([&](uint64_t tag) { return tag == point.epoch ? point.number : UINT64_MAX; });
@@ -125,7 +125,7 @@ Finding History::find(Point point) const {
 }
 
 Finding History::find_token(uint64_t token) const {
-  if (is_node(region_)) return find_on_node([&](uint64_t tag) { return commit_in_token(token, tag); });
+  if (is_of_cluster(region_)) return find_on_node([&](uint64_t tag) { return commit_in_token(token, tag); });
   CommitNumber commit = 0;
   const std::optional<Epoch> epoch = search([&](const Epoch& candidate) {
     commit = commit_in_token(token, candidate.tag);

@@ -89,12 +89,12 @@ Finding Outcomes::find(const History& history, Ticket ticket) const {
   // A transaction that wrote nothing may have seen records of the log's own that follow its last commit.
   const LogPosition position{ticket.position};
   // On a node the position may be another's.
-  if (commit.fate == Fate::confirmed && !is_node(region_) && position > confirmed(region_).position &&
+  if (commit.fate == Fate::confirmed && !is_of_cluster(region_) && position > confirmed(region_).position &&
       position <= region_->log.head.key())
     return {Fate::pending, position, position, commit.point};
   if (commit.fate != Fate::absent) return commit;
   reached("outcome.ticket_lost");
-  if (is_node(region_)) {
+  if (is_of_cluster(region_)) {
     fail(Errc::outcome_unknown, region_.path(), "the commit with ticket ", name,
          " is not in this history: its primary was replaced or crashed before it was confirmed, or the "
          "ticket is "

@@ -170,6 +170,8 @@ void Replica::append(std::span<const Shipped> commits) {
 
   const ScopeExit flush([&]() noexcept { parts.flush_later(); });
   const Arrival* arrival = nullptr;
+  // A commit that changes no page arrives without its time, and takes its parent's.
+  RecordTime time = parts.commits.find(parts.commits.last().number).value().time;
   const Recorder::Build build = [&](Draft& draft) {
     draft.adopt(std::span(parts.entries).subspan(arrival->first_entry, arrival->entry_count));
   };
@@ -177,7 +179,8 @@ void Replica::append(std::span<const Shipped> commits) {
     const Place& place = arrival->place;
     const NodeSettings own = step.trailer.node.settings;
     step.number = place.number;
-    step.time = arrival->time;
+    if (arrival->entry_count != 0) time = arrival->time;
+    step.time = time;
     step.trailer.node =
         standby_record(place.epoch, place.digest, arrival->by_quorum || own.has(NodeSettings::by_quorum));
     step.trailer.node.settings.keep_kib = own.keep_kib;

@@ -12,6 +12,10 @@ namespace {
 constexpr uint64_t usual_keep_bytes_min = uint64_t{256} << 20;
 constexpr uint64_t usual_keep_bytes_max = uint64_t{8} << 30;
 
+[[noreturn]] void fail_rewritten(const Pager& pager) {
+  fail(Errc::busy, pager.path(), "was being rewritten by its relay");
+}
+
 Moment moment_of(const LoggedCommit& commit, uint64_t tag) {
   return {commit.place.number, commit.place.digest, tag, commit.time,
           commit.is_lone ? number_of(commit.end) : 0};
@@ -57,9 +61,9 @@ void Tap::refresh() {
   const LogPoint before = wharf::confirmed(region_);
   confirmed_ = {};
   commits_.refresh();
-  if (pager_.log().reset().has_damage() && !pager_.poll({Fate::confirmed, before.position, before.position}))
-    fail(Errc::busy, pager_.path(),
-         "has a damaged log, so its last commits are safe only after a checkpoint");
+  if (node_settings(region_).has(NodeSettings::copying)) fail_rewritten(pager_);
+  // No recovery would reach those commits, so a crash would take them back.
+  if (pager_.log().reset().is_behind_damage(before.position)) pager_.checkpoint(pager_.deadline());
   confirmed_ = {before.position, std::min(before.commit, wharf::confirmed(region_).commit)};
 }
 
@@ -67,6 +71,7 @@ Holds Tap::holds(const Moment& commit) {
   if (commit.number > confirmed_.commit) return Holds::no;
   if (const std::optional<LoggedCommit> own = commits_.find(commit.number))
     return own->place.digest == commit.digest ? Holds::yes : Holds::no;
+  commits_.refresh();  // it may have just been given up
   return commit.number < commits_.kept().number ? Holds::too_old : Holds::no;
 }
 
@@ -93,7 +98,7 @@ Tap::Copy Tap::begin_copy() {
     return last ? std::optional(last->place) : std::nullopt;
   });
   if (region_->node.rewrite_ended.load() != rewrite_ended)  // that number may be another commit's by now
-    fail(Errc::busy, pager_.path(), "was being rewritten by its relay");
+    fail_rewritten(pager_);
   const Moment moment = moment_of(last.value(), pages->source().point.tag);
   return {std::move(pages), moment};
 }

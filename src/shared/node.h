@@ -47,6 +47,12 @@ inline NodeSettings node_settings(const Region& region) {
   return std::bit_cast<NodeSettings>(region->node.settings.load().value);
 }
 
+// Whether it is a node that is in a cluster, or has been. Any other is a node only so that its log is kept for an archive, and
+// its history, tickets and backups are a lone database's.
+inline bool is_of_cluster(const Region& region) {
+  return is_node(region) && (node_settings(region).is_member() || region->node.epoch.load().value != 0);
+}
+
 // Whether its commits wait for a relay's word before they are confirmed.
 inline bool awaits_relay(const Region& region) {
   return is_node(region) && !node_settings(region).has(NodeSettings::confirms_alone);

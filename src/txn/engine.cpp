@@ -136,7 +136,8 @@ Engine::WorkspacePtr Engine::begin_exclusive(const ExclusiveOptions& options) {
 bool Engine::try_disclose(Workspace& workspace) {
   const LogPosition confirmed = pager_.confirmed();
   const Region& region = pager_.log().region();
-  return workspace.position() > confirmed && !is_node(region) && pager_.outcomes().must_see() <= confirmed &&
+  return workspace.position() > confirmed && !is_of_cluster(region) &&
+         pager_.outcomes().must_see() <= confirmed &&
          workspace.lane().unchanged_since(tree::root_page, confirmed) &&
          Disclosure(region).try_disclose(workspace.position());
 }

@@ -58,6 +58,7 @@ enum class Action {
   follow_feed,
   tend_feed,
   visit_twin,
+  archive,
   count
 };
 

@@ -142,7 +142,8 @@ class Director {
     const bool disturbed = cut_short || injector.killed_since(start) || injector.io_error_since(start) ||
                            injector.disk_full_since(start) || plan_.impatient() || looked_on;
     if (disturbed) last_disturbed_close_ = world_.now();
-    main_file_is_whole_ = !world_.files.in_use() && last_disturbed_close_ < start;
+    main_file_is_whole_ =
+        !world_.files.in_use() && last_disturbed_close_ < start && !world_.archivist.has_begun();
     // After a failed write-back, the closed mark may no longer be known to be durable.
     if (main_file_is_whole_ && !injector.has_had_io_error()) check_one_file();
   }

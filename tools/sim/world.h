@@ -15,6 +15,7 @@
 #include "machine/file_system.h"
 #include "machine/scheduler.h"
 #include "plan.h"
+#include "workload/archivist.h"
 #include "workload/follower.h"
 #include "workload/upgrades.h"
 
@@ -95,6 +96,7 @@ class World {
   Backups backups;
   Upgrades upgrades{*this};
   Follower follower{*this};
+  Archivist archivist{*this};
   std::vector<const Record*> deferred_commits;  // whose tickets any client may ask about
   std::map<Position, Nanos> ticket_times;       // when the first call that gave each began
   bool has_ordered_a_commit = false;

@@ -8,8 +8,8 @@ namespace {
 Catalogue catalogue() {
   Catalogue all;
   for (const auto part :
-       {command_situations, exclusive_situations, feed_situations, group_situations, reader_situations,
-        standby_situations, step_situations, watcher_situations, writer_situations}) {
+       {archive_situations, command_situations, exclusive_situations, feed_situations, group_situations,
+        reader_situations, standby_situations, step_situations, watcher_situations, writer_situations}) {
     all.merge(part());
   }
   return all;

@@ -1,6 +1,5 @@
 #include "situations/hosts.h"
 
-#include <fcntl.h>
 #include <netinet/in.h>
 #include <wharf/operations.h>
 
@@ -9,6 +8,7 @@
 #include "engines/wharf.h"
 #include "gateway/schema.h"
 #include "harness/clock.h"
+#include "harness/programs.h"
 #include "harness/system.h"
 #include "situations/delay_line.h"
 
@@ -21,26 +21,6 @@ constexpr std::array<const char*, Hosts::count> names{"a", "b", "c"};
 constexpr uint64_t poll_ns = 10 * millisecond_ns;
 constexpr uint64_t nearly_level_ns = 100 * millisecond_ns;
 constexpr unsigned comparison_wait_seconds = 600;
-
-// Any program but etcd is one beside this one.
-[[noreturn]] void execute(const char* program, std::vector<std::string> words, const fs::path& log) {
-  const int output = checked(open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0644), "open " + log.string());
-  const fs::path path = program == std::string_view("etcd")
-                            ? program
-                            : fs::read_symlink("/proc/self/exe").replace_filename(program);
-  std::vector<char*> arguments{const_cast<char*>(program)};
-  for (std::string& word : words) arguments.push_back(word.data());
-  arguments.push_back(nullptr);
-  for (const int stream : {STDOUT_FILENO, STDERR_FILENO}) checked(dup2(output, stream), "redirect output");
-  closefrom(STDERR_FILENO + 1);
-  checked(execvp(path.c_str(), arguments.data()), "run " + path.string());
-  std::abort();
-}
-
-std::string text_of(const fs::path& path) {
-  std::ifstream file(path);
-  return {std::istreambuf_iterator<char>(file), {}};
-}
 
 // The socket never listens, so a relay can bind the port too, and the kernel gives it to nobody else.
 std::string reserve_port(int& holder) {

@@ -24,6 +24,7 @@ Entry entry(const std::string& summary) {
           }};
 }
 
+Catalogue archive_situations();
 Catalogue command_situations();
 Catalogue exclusive_situations();
 Catalogue feed_situations();

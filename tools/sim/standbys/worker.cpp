@@ -44,6 +44,7 @@ class NodeClient {
     if (choice < 19) return load();
     if (choice < 20)
       return void(compact(database_, {.snapshot_wait = std::chrono::milliseconds(5), .pace = {0}}));
+    if (choice < 22) return world_.archivist.archive(database_);
     if (choice < 25) return read();
     if (choice < 27) return ask_about_ticket();
     if (choice < 29) return compare_pages(ledger_, database_);

@@ -130,6 +130,8 @@ void Client::dispatch(Action action) {
       return world_.follower.follow(database_);
     case Action::tend_feed:
       return world_.follower.tend(database_);
+    case Action::archive:
+      return world_.archivist.archive(database_);
     case Action::reopen:
     case Action::count:
       return;

@@ -1,0 +1,42 @@
+// An archiver's use of the engine. It keeps each database's pages outside it, which outlast every fault. Any client may bring
+// them up to date from the log, and they must then equal a copy's.
+#pragma once
+
+#include <map>
+
+#include "replica/tap.h"
+#include "wharf/wharf.h"
+
+namespace wharf::sim {
+
+class World;
+
+class Archivist {
+ public:
+  explicit Archivist(World& world) : world_(world) {}
+
+  void archive(Database& database);
+  bool has_begun() const { return has_begun_; }  // so that a last close may leave the log
+
+ private:
+  using Pages = std::map<PageId, std::string>;  // their bodies
+  struct Shadow {
+    replica::Moment last;
+    size_t epoch = 0;  // of the simulator's history
+    Pages pages{};
+    std::vector<tree::Run> in_use{};  // of a copy, if they could be listed
+  };
+
+  void forget(Database& database);
+  Shadow take_copy(Pager& pager, replica::Tap& tap);
+  bool catch_up(replica::Tap& tap, Shadow& shadow, CommitNumber until);
+  void note(const replica::Moment& commit, bool is_empty);
+
+  World& world_;
+  std::map<std::string, Shadow> shadows_;               // by the databases' paths
+  std::map<CommitNumber, replica::Moment> in_cluster_;  // every commit that any host has archived
+  bool has_begun_ = false;
+  bool has_forgotten_ = false;
+};
+
+}  // namespace wharf::sim
