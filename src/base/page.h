@@ -97,7 +97,7 @@ class PageReader {
   // The page, with its checksum verified. One that was never written is Errc::corrupt.
   virtual PageRef read(PageId id) = 0;
   // The same for one who needs little of it, and runs none of the program's code meanwhile.
-  virtual SkimmedPage skim(PageId id) { return {read(id)}; }
+  virtual SkimmedPage skim(PageId id, bool /*is_leaf*/) { return {read(id)}; }
   // Copies the start of the page's body, bypassing the cache: for pages that are read once.
   virtual void read_into(PageId id, MutableBytes body) = 0;
   // A hint that these pages will be read soon.

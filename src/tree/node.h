@@ -256,7 +256,7 @@ struct HeldNode {
   SearchGuide* skim_child(PageReader& pages, uint32_t index) {
     const uint32_t parent_level = node.level();
     const PageId id = node.child(index);
-    SkimmedPage child = pages.skim(id);
+    SkimmedPage child = pages.skim(id, parent_level == 1);
     page = std::move(child.page);
     node.look_at(pages, id, page.body(), child.rest);
     check_level(parent_level);
