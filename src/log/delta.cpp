@@ -7,6 +7,7 @@ namespace {
 
 constexpr size_t word_bytes = delta_word_bytes;
 constexpr size_t block_bytes = 64;
+constexpr size_t stretch_bytes = 512;  // the C library compares with wider vectors than this code may use
 alignas(64) constexpr std::array<char, 16384> zeros{};
 
 bool same_block(const char* left, const char* right) {
@@ -38,6 +39,8 @@ size_t encode_delta(const char* before, ByteSpan after, char* out) {
   const auto same_word = [&](size_t at) { return load<uint64_t>(before + at) == load<uint64_t>(&after[at]); };
   char* end = out;
   for (size_t at = 0;;) {
+    while (at + stretch_bytes <= size && std::memcmp(before + at, &after[at], stretch_bytes) == 0)
+      at += stretch_bytes;
     while (at + block_bytes <= size && same_block(before + at, &after[at])) at += block_bytes;
     while (at < size && same_word(at)) at += word_bytes;
     if (at == size) return end - out;

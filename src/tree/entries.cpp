@@ -5,10 +5,10 @@
 namespace wharf::tree {
 namespace {
 
-// The length of the keys' common prefix, or `limit` if that is less.
-uint32_t common_bytes(const Entry& left, const Entry& right, uint32_t limit) {
-  limit = std::min({limit, left.key_bytes(), right.key_bytes()});
-  uint32_t common = left.prefix == right.prefix ? std::min(left.prefix_bytes, right.prefix_bytes) : 0;
+// Leaves are reshaped in the turn to commit, and for so few bytes a call of the C library costs more than a loop.
+constexpr uint32_t few_key_bytes = 8;
+
+uint32_t common_bytes_from(uint32_t common, const Entry& left, const Entry& right, uint32_t limit) {
   while (common < limit) {
     const std::string_view one = left.key_piece(common).substr(0, limit - common);
     const std::string_view other = right.key_piece(common);
@@ -19,6 +19,15 @@ uint32_t common_bytes(const Entry& left, const Entry& right, uint32_t limit) {
     common += size;
   }
   return limit;
+}
+
+// The length of the keys' common prefix, or `limit` if that is less.
+inline uint32_t common_bytes(const Entry& left, const Entry& right, uint32_t limit) {
+  limit = std::min(limit, std::min(left.key_bytes(), right.key_bytes()));
+  uint32_t common = left.prefix == right.prefix ? std::min(left.prefix_bytes, right.prefix_bytes) : 0;
+  if (limit > common + few_key_bytes) return common_bytes_from(common, left, right, limit);
+  while (common < limit && left.key_byte(common) == right.key_byte(common)) ++common;
+  return std::min(common, limit);
 }
 
 uint32_t stored_bytes(const Entry& entry, uint32_t prefix_bytes) {
@@ -108,7 +117,7 @@ void Entries::insert(uint32_t index, std::string_view key, const Payload& payloa
                   {copy, copy, 0, static_cast<uint16_t>(key.size()), static_cast<uint16_t>(payload.size())});
 }
 
-uint32_t Entries::reach_forward(uint32_t begin) const {
+[[gnu::flatten]] uint32_t Entries::reach_forward(uint32_t begin) const {
   Measure measure;
   for (uint32_t index = begin + unkeyed(); index < size(); ++index) {
     measure.include(entries_, index);
@@ -117,7 +126,7 @@ uint32_t Entries::reach_forward(uint32_t begin) const {
   return size();
 }
 
-uint32_t Entries::reach_backward(uint32_t end) const {
+[[gnu::flatten]] uint32_t Entries::reach_backward(uint32_t end) const {
   Measure measure;
   for (uint32_t index = end; index > unkeyed(); --index) {
     measure.include(entries_, index - 1);
@@ -180,10 +189,10 @@ void Entries::write(uint32_t begin, uint32_t end, char* body, PageId home) const
     const Entry& entry = written[i];
     const uint16_t suffix_bytes = entry.key_bytes() - prefix_bytes;
     const uint32_t rest = rest_bytes(suffix_bytes);
-    char head[head_bytes] = {};
-    entry.copy_key(prefix_bytes, entry.key_bytes() - rest, head);
-    store(body + pointers_start + i * sizeof(CellPointer),
-          CellPointer{cells[i].offset, suffix_bytes, head_of({head, head_bytes})});
+    uint32_t head = 0;
+    for (uint32_t at = 0; at < suffix_bytes - rest; ++at)
+      head |= uint32_t{entry.key_byte(prefix_bytes + at)} << (24 - 8 * at);
+    store(body + pointers_start + i * sizeof(CellPointer), CellPointer{cells[i].offset, suffix_bytes, head});
     if (cells[i].offset == present_offset(entry)) continue;
     entry.copy_key(entry.key_bytes() - rest, entry.key_bytes(), body + cells[i].offset);
     copy_bytes(body + cells[i].offset + rest, entry.payload());

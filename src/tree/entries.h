@@ -21,6 +21,7 @@ struct Entry {
   PageId home = 0;           // that node
 
   uint32_t key_bytes() const { return prefix_bytes + suffix_bytes; }
+  uint8_t key_byte(uint32_t at) const { return at < prefix_bytes ? prefix[at] : suffix[at - prefix_bytes]; }
   std::string_view payload() const { return {suffix + suffix_bytes, payload_bytes}; }
   // The key from that offset to the end of the prefix or the suffix, whichever the offset is in.
   std::string_view key_piece(uint32_t offset) const {

@@ -121,7 +121,7 @@ class Batch final : public PendingCommit {
       const WriteSet& writes = workspace_.writes_of(building_);
       if (engine_.claims().has_elder(writes, rank_, is_fresh, claims_seen_[building_]))
         return cut_before(building_);
-      add_small_commit(workspace_, workspace_.view().catalog, writes,
+      add_small_commit(workspace_, workspace_.view().catalog, writes, events_[building_],
                        {.first = first_part(), .end = first_part() + parts_per_member});
       // The catalogue is as of the draft's start.
       if (draft.edited(tree::root_page) != nullptr) return cut_before(building_ + 1, 0);
@@ -151,6 +151,7 @@ class Batch final : public PendingCommit {
     ever_run_ = std::max(ever_run_, building_ + 1);
     draft.forget_parts(first_part(), parts_per_member);
     Run& run = runs_[building_] = {};
+    events_[building_].forget();
     workspace_.begin_member(building_);
     try {
       run.writes = body_(first_ + building_) && workspace_.writes().row_count() != 0;
@@ -204,6 +205,7 @@ class Batch final : public PendingCommit {
   EpochOpener epoch_opener_;
   Point seen_;  // the last commit before this build
   std::array<Run, members_max> runs_{};
+  std::array<SmallEvents, members_max> events_;
   std::array<uint64_t, members_max> claims_seen_{};
   std::vector<PageId> leaves_;
 };

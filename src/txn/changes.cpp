@@ -97,6 +97,7 @@ void Changes::write_row(feed::EventWriter& out, const Fed& fed, Bytes key, const
   spend(key.size() + (has_value ? write.value.size() : 0));
   tree::Found old;
   if (!was_absent && (change.knows_old || (adds && has_value))) {
+    has_read_rows_ = true;
     Read* const note =
         reads_ != nullptr && !adds ? &reads_->add_for_feed(fed.id, Read::Kind::point, key) : nullptr;
     old = find_committed(view_.pages, view_.shape(fed.id), key, note);
@@ -127,6 +128,7 @@ bool Changes::may_list(const Shape& shape, KeyRange range) {
 }
 
 bool Changes::write_old_rows(feed::EventWriter& out, const Fed& fed, KeyRange range) {
+  has_read_rows_ = true;
   if (fed.detail != FeedDetail::old_values || !may_list(view_.shape(fed.id), range)) return false;
   reached("feed.lists_old_rows");
   list_rows(out, fed, range);
@@ -159,6 +161,7 @@ void Changes::list_rows(feed::EventWriter& out, const Fed& fed, KeyRange range) 
 }
 
 void Changes::write_count(feed::EventWriter& out) {
+  has_read_rows_ |= view_.catalog.table_of_commit_count(view_.pages) != 0;
   const uint64_t table = counted_table(view_.pages, view_.catalog, writes_);
   if (table == 0) return;
   if (const Fed counted = fed(table, nullptr); counted.detail != FeedDetail::none)

@@ -23,6 +23,8 @@ class Changes {
   void write_count(feed::EventWriter& out);
   // For a sum or old rows that have changed since `write_all`.
   void write_correction(feed::EventWriter& out, const Read& changed);
+  // Whether the events so far depend on more than the writes and the catalogue.
+  bool has_read_rows() const { return has_read_rows_; }
 
  private:
   struct Fed {
@@ -46,6 +48,7 @@ class Changes {
   const WriteSet& writes_;
   uint64_t room_;
   ReadSet* reads_;
+  bool has_read_rows_ = false;
   std::string buffer_;
 };
 

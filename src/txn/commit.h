@@ -7,6 +7,7 @@
 
 #include "txn/apply.h"
 #include "txn/engine.h"
+#include "txn/small_events.h"
 
 namespace wharf::txn {
 
@@ -20,7 +21,8 @@ struct Ordered {
 enum class Wait { until_durable, deferred };
 
 // Puts a small transaction in the draft of the workspace's lane, with the next number. Returns what `apply` does.
-uint64_t add_small_commit(Workspace& workspace, Catalog& catalog, const WriteSet& writes, Parts parts);
+uint64_t add_small_commit(Workspace& workspace, Catalog& catalog, const WriteSet& writes, SmallEvents& events,
+                          Parts parts);
 
 // Returns nullopt on a conflict. Then, and if it throws, the transaction has not committed and never will.
 // The workspace keeps its reads and writes. Pass the same `wait` to `complete`.

@@ -9,16 +9,17 @@ void SmallEvents::gather(PageEditor& pages, Catalog& catalog, const WriteSet& wr
   Changes changes({pages, catalog}, writes, std::min(room, shelf.settings.keep_bytes / 2));
   if (!changes.are_any()) return;
   try {
-    changes.write_count(events_);
-    changes.write_all(events_);
+    changes.write_count(events_.emplace());
+    changes.write_all(*events_);
   } catch (const Changes::TooMany&) {
     throw EditorFull{};
   }
   shelf_ = shelf;
+  if (!changes.has_read_rows()) right_for_ = catalog.stamp();
 }
 
 void SmallEvents::append_to(const feed::Shelf& shelf, Committer& committer, const Options& options) const {
-  feed::append(committer.draft(), shelf, sign(committer, options), {.events = events_.bytes()});
+  feed::append(committer.draft(), shelf, sign(committer, options), {.events = events_.value().bytes()});
 }
 
 }  // namespace wharf::txn

@@ -1,4 +1,4 @@
-// A small transaction's part of the feed. Each build makes it afresh, from the pages that it is built on.
+// A small transaction's part of the feed. It lasts from one build to the next, unless it holds what was read from rows.
 #pragma once
 
 #include "txn/changes.h"
@@ -7,10 +7,15 @@ namespace wharf::txn {
 
 class SmallEvents {
  public:
-  // Before any edit. It throws EditorFull if they are too many for one commit.
-  SmallEvents(PageEditor& pages, Catalog& catalog, const WriteSet& writes) {
+  // Before any edit of each build, and always with the same writes. It throws EditorFull if they are too many for one commit.
+  void prepare(PageEditor& pages, Catalog& catalog, const WriteSet& writes) {
+    if (catalog.stamp() == right_for_) return;
+    shelf_.reset();
+    right_for_.reset();
     if (catalog.has_feed()) gather(pages, catalog, writes);
   }
+
+  void forget() { right_for_.reset(); }  // since the writes have changed
 
   // After the other edits.
   void append(Committer& committer, const Options& options) const {
@@ -22,7 +27,8 @@ class SmallEvents {
   void append_to(const feed::Shelf& shelf, Committer& committer, const Options& options) const;
 
   std::optional<feed::Shelf> shelf_;  // if there are events
-  feed::EventBuffer events_;
+  std::optional<feed::EventBuffer> events_;
+  std::optional<LogPosition> right_for_;  // any build whose catalogue has this stamp
 };
 
 }  // namespace wharf::txn
