@@ -29,11 +29,15 @@ OutgoingCopy::~OutgoingCopy() {
 std::optional<CopyPart> OutgoingCopy::part_at(PageId first) {
   const std::lock_guard lock(mutex_);
   if (failure_) std::rethrow_exception(failure_);
-  const size_t had = ready_.size();
   while (!ready_.empty() && ready_.front().at.offset != first) ready_.pop_front();
-  const bool seeks = ready_.empty() && std::exchange(next_, first) != first;
-  if (seeks || ready_.size() != had) Bell(changed_).ring();
-  return ready_.empty() ? std::nullopt : std::optional(ready_.front());
+  Bell(changed_).ring();
+  if (ready_.empty()) {
+    next_ = first;
+    return std::nullopt;
+  }
+  CopyPart part = std::move(ready_.front());
+  ready_.pop_front();
+  return part;
 }
 
 bool OutgoingCopy::has_work() const {

@@ -21,7 +21,7 @@ class OutgoingCopy {
   ~OutgoingCopy();
 
   const replica::CopySource& source() const { return source_; }
-  // The part that starts at that page, if it is ready. Throws what the reading threw.
+  // The part that starts at that page, if it is ready. One that is asked for twice is read twice. Throws what the reading threw.
   std::optional<CopyPart> part_at(PageId first);
 
  private:
@@ -37,7 +37,6 @@ class OutgoingCopy {
 
   platform::Mutex mutex_;
   BellState changed_{};
-  // The first stays until a later one is wanted, since a link may break while it is on its way.
   std::deque<CopyPart> ready_;
   std::optional<PageId> next_;  // to be read
   std::exception_ptr failure_;

@@ -4,6 +4,7 @@ namespace wharf::cluster {
 namespace {
 
 constexpr size_t tls_record_bytes = 16 << 10;
+constexpr size_t flush_bytes_max = 2 * tls_record_bytes;
 
 }  // namespace
 
@@ -25,7 +26,9 @@ std::optional<Greeting> Connection::greet() {
 }
 
 void Connection::flush() {
-  while (written_ < outgoing_.size()) {
+  const size_t end = std::min(outgoing_.size(), written_ + flush_bytes_max);
+  has_backlog_ = end < outgoing_.size();
+  while (written_ < end) {
     const size_t moved = stream_.write(std::string_view(outgoing_).substr(written_));
     if (moved == 0) break;
     written_ += moved;

@@ -16,7 +16,8 @@ class Connection {
 
   // These are for after that. `send` only queues, and `receive` gives none if no whole message has arrived.
   void send(const Message& message) { append_frame(outgoing_, message); }
-  void flush();
+  void flush();  // a little, so that a link with much to send holds up no other
+  bool awaits_room() const { return has_backlog_ || stream_.awaits_room(); }
   std::optional<Message> receive();
 
   const TlsStream& stream() const { return stream_; }
@@ -29,6 +30,7 @@ class Connection {
   FrameReader incoming_;
   std::string outgoing_;
   size_t written_ = 0;  // of outgoing_
+  bool has_backlog_ = false;
 };
 
 }  // namespace wharf::cluster

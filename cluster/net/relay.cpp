@@ -102,9 +102,7 @@ void Relay::turn(std::unique_lock<std::mutex>* lock, const StayAwake& stay_awake
 void Relay::step() {
   const Output output = participant_->step(steady_now());
   carry_out(output);
-  const auto needs_loop = [](const Link& link) {
-    return link.is_closed || link.connection.stream().awaits_room();
-  };
+  const auto needs_loop = [](const Link& link) { return link.is_closed || link.connection.awaits_room(); };
   if (output.etcd || output.step_within || std::ranges::any_of(links_, needs_loop)) ring();
 }
 
@@ -126,9 +124,8 @@ void Relay::wait(std::unique_lock<std::mutex>* lock, const StayAwake& stay_awake
   std::vector<pollfd> waits{{bell_.number(), POLLIN, 0}, {listener_ ? listener_->number() : -1, POLLIN, 0}};
   if (steady_now() < accept_at_) waits.back().events = 0;
   for (const Link& link : links_) {
-    const TlsStream& stream = link.connection.stream();
-    waits.push_back({stream.descriptor(), POLLIN, 0});
-    if (stream.awaits_room()) waits.back().events |= POLLOUT;
+    waits.push_back({link.connection.stream().descriptor(), POLLIN, 0});
+    if (link.connection.awaits_room()) waits.back().events |= POLLOUT;
   }
   wait_for(waits, lock, stay_awake);
 
@@ -173,7 +170,9 @@ void Relay::accept() try {
 
 void Relay::dial_peers() {
   if (steady_now() < dial_at_) return;
-  dial_at_ = steady_now() + options_.settings.heartbeat;
+  // A relay that has just died may be back at once, and commits wait for its links if it was the primary's.
+  const bool hurries = steady_now() - lost_link_at_ < options_.settings.silence;
+  dial_at_ = steady_now() + (hurries ? options_.settings.tick() / 2 : options_.settings.heartbeat);
   if (elected_) {
     for (const Name& peer : elected_->peers_to_dial())
       dial(peer, elected_->record().members.at(peer).address);
@@ -327,6 +326,7 @@ void Relay::note_failure(const Name& peer, const std::string& address, const std
 
 void Relay::close(Link& link) {
   if (link.has_greeted) participant_->disconnected(link.peer);
+  if (link.has_greeted && elected_ && link.peer == elected_->record().primary) lost_link_at_ = steady_now();
   link.is_closed = true;
 }
 

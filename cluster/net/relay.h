@@ -127,6 +127,7 @@ class Relay {
   bool has_callers_ = false;
   Time accept_at_{};
   Time dial_at_{};
+  Time lost_link_at_{};  // to the primary
   Time look_for_rivals_at_{};
   std::set<std::string> logged_;  // lately, and so not again
   Time forget_logged_at_{};

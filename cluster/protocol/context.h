@@ -25,7 +25,8 @@ struct Settings {
   size_t message_bytes = 256 << 10;  // of commits or of a copy; a single commit may be larger
   size_t step_bytes =
       256 << 10;  // of commits for one standby in one step, so that one that is far behind delays no other
-  size_t window_bytes = 2 << 20;  // the most commits on their way to one standby; a slow link gets fewer
+  size_t catch_up_bytes = 16 << 10;  // the same for commits that a quorum has confirmed without that standby
+  size_t window_bytes = 2 << 20;     // the most commits on their way to one standby; a slow link gets fewer
 
   // The host calls Node::step at least this often.
   Time tick() const { return heartbeat / 5; }

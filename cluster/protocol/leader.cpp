@@ -157,7 +157,8 @@ void Leader::stream(const Context& context, const Name& name, Standby& standby) 
   const Engine& engine = context.engine;
   const Settings& settings = context.settings;
   const bool is_due = standby.is_behind || context.now - standby.sent_at >= settings.batch_gap;
-  size_t room = settings.step_bytes;
+  const bool catches_up = voters_.size() > 1 && standby.sent.number < engine.confirmed().number;
+  size_t room = catches_up ? std::min(settings.catch_up_bytes, settings.step_bytes) : settings.step_bytes;
   const size_t window = std::max(standby.window_bytes, std::min(settings.step_bytes, settings.window_bytes));
   while (is_due && standby.ack && standby.bytes_in_flight < window && room != 0) {
     std::vector<Commit> commits =

@@ -7,6 +7,8 @@ namespace {
 
 constexpr size_t in_memory_max =
     8;  // generations: the newest two, and one or two for each standby that is behind
+constexpr uint64_t slice_bytes = 64 << 10;
+constexpr uint64_t slice_overlap = 16 << 10;  // for the record that crosses its end
 
 LoggedCommit described_by(const NodeRecord& node, const RecordHeader& record) {
   return {{node.epoch, record.commit, node.digest},
@@ -126,22 +128,31 @@ void CommitLog::add(Stretch& stretch, ByteSpan record) {
   if (header.kind != RecordKind::commit) return;
   const NodeRecord node = load<NodeTrailer>(record.last(sizeof(NodeTrailer)).data()).node;
   if (node.settings.has(NodeSettings::is_local)) return;
-  if (stretch.commits.empty()) note_use(stretch.generation());
+  if (stretch.commits.empty()) {
+    note_use(stretch.generation());
+    stretch.commits.swap(forgotten_.commits);
+    stretch.records.swap(forgotten_.records);
+    stretch.commits.clear();
+    stretch.records.clear();
+  }
   stretch.commits.push_back(described_by(node, header));
   stretch.commits.back().offset = stretch.records.size();
   stretch.records.insert(stretch.records.end(), record.begin(), record.end());
 }
 
 // A record names its position under its checksum, so one that passes is right even if the segment has been reused since.
-// False if the stretch is no longer kept.
-bool CommitLog::read(Stretch& stretch) {
+// False if the stretch is no longer kept. It reads little past that commit, since new commits wait for the relay meanwhile.
+bool CommitLog::read(Stretch& stretch, CommitNumber until) {
   note_use(stretch.generation());
   const Span& span = stretch.span;
-  if (stretch.read_to >= span.end) return true;
-  reached("replica.reads_segment");
-  reader_.move_to(span.segment, offset_of(stretch.read_to), offset_of(span.end));
-  stretch.read_to = reader_.walk(stretch.read_to, span.end, span.salt,
-                                 [&](const StoredRecord& record) { add(stretch, record.bytes); });
+  for (LogPosition from = no_position;
+       stretch.read_to < span.end && std::exchange(from, stretch.read_to) != stretch.read_to;) {
+    if (!stretch.commits.empty() && stretch.commits.back().place.number >= until) return true;
+    reached("replica.reads_segment");
+    const LogPosition stop = from + (sometimes("replica.thin_slice") ? 1 : slice_bytes);
+    read_slice(stretch, std::min(stop, span.end), std::min(stop + slice_overlap, span.end));
+    if (stretch.read_to == from) read_slice(stretch, span.end, span.end);  // a large record, or a damaged one
+  }
   if (stretch.read_to >= span.end) return true;
   if (stretch.generation() < log_.reset().reusable_below()) {
     region_->node.kept_from.raise(stretch.generation() + 1);
@@ -151,6 +162,12 @@ bool CommitLog::read(Stretch& stretch) {
   fail(Errc::corrupt, log_.file().path(), "the record at offset ", offset_of(stretch.read_to),
        " of generation ", stretch.generation(),
        " is damaged or cannot be read; check the database and its disk");
+}
+
+void CommitLog::read_slice(Stretch& stretch, LogPosition stop, LogPosition end) {
+  reader_.move_to(stretch.span.segment, offset_of(stretch.read_to), offset_of(end));
+  stretch.read_to = reader_.walk(stretch.read_to, stop, stretch.span.salt,
+                                 [&](const StoredRecord& record) { add(stretch, record.bytes); });
 }
 
 void CommitLog::note_use(Generation generation) {
@@ -165,7 +182,7 @@ void CommitLog::note_use(Generation generation) {
   if (stretch + 1 == stretches_.end() || stretch->span.end > region_->flush.durable.load()) {
     lately_used_.insert(lately_used_.end() - 1, oldest);
   } else {
-    *stretch = {stretch->span, stretch->start, stretch->last};
+    forgotten_ = std::exchange(*stretch, {stretch->span, stretch->start, stretch->last});
   }
 }
 
@@ -192,7 +209,7 @@ std::optional<LogPosition> CommitLog::end_of(CommitNumber number) {
 }
 
 std::optional<LoggedCommit> CommitLog::find_in(Stretch& stretch, CommitNumber number) {
-  if (!read(stretch)) return std::nullopt;
+  if (!read(stretch, number)) return std::nullopt;
   const auto commit = std::ranges::lower_bound(stretch.commits, number, {}, number_of_commit);
   return commit != stretch.commits.end() && commit->place.number == number ? std::optional(*commit)
                                                                            : std::nullopt;
@@ -207,14 +224,17 @@ void CommitLog::for_each_after(CommitNumber number, const Visit& visit) {
   const std::optional<LoggedCommit> first = number < last().number ? find(number) : std::nullopt;
   if (!first) return;
   Place parent = first->place;
-  for (auto stretch = stretch_after(number); stretch != stretches_.end() && read(*stretch); ++stretch) {
-    for (auto commit = std::ranges::upper_bound(stretch->commits, parent.number, {}, number_of_commit);
-         commit != stretch->commits.end() && commit->place.number <= stretch->last; ++commit) {
-      if (!visit(parent, *commit,
-                 ByteSpan(stretch->records).subspan(commit->offset, commit->end - commit->begin)))
-        return;
-      parent = commit->place;
+  for (auto stretch = stretch_after(number);
+       stretch != stretches_.end() && read(*stretch, parent.number + 1);) {
+    const auto commit = std::ranges::upper_bound(stretch->commits, parent.number, {}, number_of_commit);
+    if (commit == stretch->commits.end() || commit->place.number > stretch->last) {
+      ++stretch;
+      continue;
     }
+    if (!visit(parent, *commit,
+               ByteSpan(stretch->records).subspan(commit->offset, commit->end - commit->begin)))
+      return;
+    parent = commit->place;
   }
 }
 

@@ -58,7 +58,8 @@ class CommitLog {
   void begin_generation(const SegmentHeader& header);
   Stretch* newest_if_at(LogPosition position);
   void add(Stretch& stretch, ByteSpan record);
-  bool read(Stretch& stretch);
+  bool read(Stretch& stretch, CommitNumber until = UINT64_MAX);
+  void read_slice(Stretch& stretch, LogPosition stop, LogPosition end);
   std::optional<LoggedCommit> find_in(Stretch& stretch, CommitNumber number);
   void note_use(Generation generation);
   Stretches::iterator stretch_after(CommitNumber number);
@@ -69,6 +70,7 @@ class CommitLog {
   LoggedCommit last_;
   Stretches stretches_;
   std::deque<Generation> lately_used_;  // those whose records are in memory
+  Stretch forgotten_{};  // whose memory the next one takes, since to get more would hold up commits
   UnsyncedRecords unsynced_;
   SegmentReader reader_;
   Buffer scratch_;
