@@ -32,6 +32,14 @@ Now each snapshot also locks one byte in the order of positions, and a wider loc
 - It missed the end of the last epoch in that case too, and refused a sound increment.
 - **A later session's note proves nothing about an earlier record.** The reader had read a record whose write-back then failed, and which was evicted before the recovery. The next session's note lay past it. About one seed in a thousand of one scenario showed that.
 
+Half of all handles were then made onlookers, in every focus. That found three more in 18,000 seeds, each an error with no cause.
+
+- A skip can raise the root's serial by two, which broke an assertion in another thread.
+- An in-use mark whose sync had failed was evicted, and the closed mark that came back passed for an older copy's.
+- A copy that a power cut had torn was counted as a repair.
+
+It also showed the limit that the docs give for a record with one copy. Refusing such a record would be stale if its twin were the damaged one and the note were lost.
+
 ## What it cannot do
 
 It cannot see a commit that is ordered and not yet written, so it cannot settle one, nor ask a cluster for a round. It could put such a question by a lock, for a tender to answer by another.

@@ -5,10 +5,12 @@
 
 namespace wharf {
 
+// An in-use mark that the disk failed to store can vanish, with no commit after it. The closed mark then counts again.
 bool FollowedState::leads_to(const Mark& mark) const {
   const RootRef root = newest_root(region_);
-  return mark.floor >= end().position &&
-         (mark.root.serial > root.serial || mark.root.checksum == root.checksum);
+  const bool has_same_root = mark.root.checksum == root.checksum;
+  if (has_same_root && mark.history_end.commit == end().commit) return true;
+  return mark.floor >= end().position && (has_same_root || mark.root.serial > root.serial);
 }
 
 void FollowedState::take_in_root(const RootRef& root) {

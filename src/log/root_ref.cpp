@@ -12,13 +12,17 @@ void install_root(const Region& region, const RootRef& root, LogPosition logged_
 }
 
 // A checksum is replaced only by that of the root after next, whose record is ordered only once the next one
-// is installed. So a mismatch means that `newest` has moved on.
+// is installed. So a mismatch means that `newest` has moved on. An onlooker skips roots, so there it may be about to.
 RootRef newest_root(const Region& region) {
   const RootState& state = region->reset.root;
   for (;;) {
     const Pair newest = state.newest.load();
     const Pair checksum = state.checksums[newest.key % 2].load();
     if (checksum.key == newest.key) return {newest.key, Copies::unpack(newest.value), checksum.value};
+    if (region->reset.followed_floor.load() != no_position) {
+      platform::yield();
+      continue;
+    }
     PROTOCOL(region, state.newest.key() > newest.key);
   }
 }

@@ -20,9 +20,13 @@ void LogRot::at_named_step(std::string_view name) {
   const bool is_ours = world_.scheduler.process().opening;  // standbys and upgrades have recoveries too
   if (is_ours && name == (copy_ == 0 ? "recovery.lacks_twin" : "recovery.lacks_first_copy"))
     is_only_copy_ = true;
+  // An onlooker cannot mend, so it may rest on a record that a killed flusher wrote to one copy alone.
+  if (name == "onlooker.syncs_tail") is_only_copy_ = true;
   if (is_only_copy_) return;
   if (is_ours && name == "recovery.begins") may_have_hidden_damage_ = world_.injector.has_had_io_error();
-  const bool changes_copy = is_ours && name == "recovery.mended" && !may_have_hidden_damage_;
+  const auto may_be_between_copies = [](const Process& process) { return process.alive && process.looks_on; };
+  const bool changes_copy = is_ours && name == "recovery.mended" && !may_have_hidden_damage_ &&
+                            std::ranges::none_of(world_.scheduler.processes(), may_be_between_copies);
   if (changes_copy) copy_ = 1 - copy_;
   if (is_ours ? name == "recovery.mended" : name == "flush.before_sync") awaits_mending_ = false;
   if (awaits_mending_) return;

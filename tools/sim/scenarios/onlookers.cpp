@@ -34,6 +34,7 @@ void sleeping_onlookers(Plan& plan) {
        {{update, 4}, {hold_snapshot, 2}, {read, 1}, {reopen, 2}, {back_up, 1}, {restore, 1}});
   plan.read_only_one_in = 3;
   plan.barred_one_in = 1;
+  plan.threads_max = 2;
   open_generations_often(plan);
   plan.script = {{.step = "onlooker.has_header", .fault = Fault::pause, .one_in = 3, .delay_max = 40},
                  {.step = "close.before_mark", .fault = Fault::stall_thread, .delay_max = 40},
@@ -64,14 +65,17 @@ void onlooker_with_lost_record(Plan& plan) {
                  {.step = "commit.after_order", .fault = Fault::wake}};
 }
 
-// A closed mark whose sync failed is evicted after one of them has read it, and before another does.
+// A mark whose sync failed is evicted after one of them has read it, and before another does.
 void onlookers_after_failed_close(Plan& plan) {
   cast(plan, {3, 12, 8}, {{update, 1}, {read, 4}, {reopen, 1}});
   plan.read_only_one_in = 2;
   plan.barred_one_in = 1;
   plan.script = {{.step = "close.before_mark", .fault = Fault::fail_sync},
                  {.step = "onlooker.starts_at_mark"},
-                 {.step = "onlooker.before_lock", .fault = Fault::drop_cache}};
+                 {.step = "onlooker.before_lock", .fault = Fault::drop_cache},
+                 {.step = "open.before_in_use_mark", .fault = Fault::fail_sync},
+                 {.step = "onlooker.has_survey"},
+                 {.step = "onlooker.before_lock", .fault = Fault::drop_cache, .one_in = 3}};
 }
 
 }  // namespace

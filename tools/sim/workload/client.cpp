@@ -320,7 +320,7 @@ void Client::read(bool everything) {
   Position durable_before = world_.history.durable();
   const Record* const writer = world_.history.disclosed();
   Snapshot snapshot = database_.snapshot();
-  if (writer != nullptr && writer == world_.history.disclosed())
+  if (writer != nullptr && writer == world_.history.disclosed() && !world_.scheduler.process().looks_on)
     durable_before = std::max(durable_before, writer->snapshot.value());
   Reader reader(world_, keys_, snapshot, begin_record(snapshot, durable_before, true));
   everything ? reader.read_everything() : bodies_.read(reader);
