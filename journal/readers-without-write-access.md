@@ -38,6 +38,9 @@ Half of all handles were then made onlookers, in every focus. That found three m
 - An in-use mark whose sync had failed was evicted, and the closed mark that came back passed for an older copy's.
 - A copy that a power cut had torn was counted as a repair.
 
+One seed in 19,000 of the focus `trays` then gave **a wrong restore**. An onlooker had backed up a commit whose flusher was paused, and a member's increment on that backup ended *before* it.
+The member now flushes first. Any call that takes a position from another handle must allow for that.
+
 It also showed the limit that the docs give for a record with one copy. Refusing such a record would be stale if its twin were the damaged one and the note were lost.
 
 ## What it cannot do

@@ -130,6 +130,17 @@ TEST_F(Onlooker, WaitsForNoPausedFlusherOrFirstOpener) {
   }
 }
 
+TEST_F(Onlooker, AMembersIncrementDoesNotEndBeforeItsBackup) {
+  Database member = writer();
+  put_rows(member, "t", {{"key", "old"}});
+  const auto paused =
+      stop_child_at("flush.before_sync", [&] { put_rows(writer(), "u", numbered_rows(20, 200)); });
+  Database reader = onlooker();
+  const BackupInfo base = backup(reader, [](Bytes /*bytes*/) {});
+  ASSERT_TRUE(reader.snapshot().find_table("u"));
+  EXPECT_GE(backup(member, [](Bytes /*bytes*/) {}, {.since = base.next_since}).position, base.position);
+}
+
 TEST_F(Onlooker, CallsNoCommitLostWhileAWriterMayStillFlushIt) {
   const Shared<Point> before;
   const auto paused = stop_child_at("commit.after_order", [&] {
