@@ -8,6 +8,7 @@ namespace wharf::cluster {
 namespace {
 
 constexpr Time greeting_wait_max = std::chrono::seconds(1);
+constexpr const char* caller_name = "-inquiry";  // since a twin would refuse its own
 
 bool may_have_record(const EtcdOptions& etcd, const RelayOptions& options) try {
   return Etcd(etcd, options.database).find().has_value();
@@ -16,11 +17,12 @@ bool may_have_record(const EtcdOptions& etcd, const RelayOptions& options) try {
   return true;
 }
 
-std::optional<Greeting> greet(const RelayOptions& options, const TlsContext& tls,
-                              const std::string& address) {
+std::optional<Greeting> greet(const RelayOptions& options, const std::string& address) {
+  std::signal(SIGPIPE, SIG_IGN);
+  const TlsContext tls(read_key_file(options.key_file));
   const Greeting ours{.database = options.database,
                       .page_format = options.page_format,
-                      .from = options.name,
+                      .from = caller_name,
                       .to = the_primary,
                       .address = options.address};
   Dialer dialer;
@@ -58,13 +60,16 @@ bool shows_quorum(const RelayOptions& options, const Greeting& greeting) {
   return !etcd.endpoints.empty() && may_have_record(etcd, options);
 }
 
+bool finds_twin(const RelayOptions& options, const std::string& address) {
+  const std::optional<Greeting> theirs = greet(options, address);
+  return theirs && theirs->from == options.name && !theirs->etcd.empty();
+}
+
 bool finds_quorum(const RelayOptions& options) {
   if (!options.etcd.endpoints.empty()) return Etcd(options.etcd, options.database).find().has_value();
-  std::signal(SIGPIPE, SIG_IGN);
-  const TlsContext tls(read_key_file(options.key_file));
   return std::ranges::any_of(options.join, [&](const std::string& address) {
     const std::optional<Greeting> theirs =
-        address == options.address ? std::nullopt : greet(options, tls, address);
+        address == options.address ? std::nullopt : greet(options, address);
     return theirs && shows_quorum(options, *theirs);
   });
 }

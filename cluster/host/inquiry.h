@@ -1,4 +1,4 @@
-// Finding out whether a database has a quorum, for a host whose own folder does not say so.
+// What a relay asks its peers before it joins them.
 #pragma once
 
 #include "net/relay.h"
@@ -8,10 +8,12 @@ namespace wharf::cluster {
 // The URLs in a member's greeting.
 std::vector<std::string> etcd_urls_of(const Greeting& greeting);
 
-// Whether a peer that has greeted so shows that there is one. A relay that was left running after its cluster had ended
+// Whether a peer that has greeted so shows that the database has a quorum. A relay that was left running after its cluster had ended
 // does not, since etcd then says that it has no record.
 bool shows_quorum(const RelayOptions& options, const Greeting& greeting);
 // Asks etcd, or else each address that there is to join, and waits for the answers. Throws Refused.
 bool finds_quorum(const RelayOptions& options);
+// Whether a relay with this one's name answers at another address.
+bool finds_twin(const RelayOptions& options, const std::string& address);
 
 }  // namespace wharf::cluster

@@ -158,6 +158,8 @@ void add_relay_options(CLI::App& app) {
                                      "database, from 256MiB to 8GiB");
   add_size(app, "--copy-rate", given->options.engine.copy_bytes_per_second,
            "How much to read each second for a base, or one standby's copy. By default 200MB; 0 is no limit");
+  add_size(app, "--check-rate", given->options.engine.check_bytes_per_second = 2'000'000,
+           "How much to read each second in search of damaged pages. By default 2MB; 0 turns that off");
   add_etcd_options(app, relay.etcd);
   const CLI::Option* observes =
       app.add_flag("--no-vote")->description("With etcd: follow, but count in no quorum and never lead");

@@ -72,6 +72,7 @@ void RealEngine::start_ringing(std::function<void()> ring, CopyServer::Log log) 
   log_ = std::move(log);
   if (!replica_) return;
   copies_.emplace(directory_, pager(), *replica_, options_.copy_bytes_per_second, ring_, log_);
+  patrol_.emplace(pager(), options_.check_bytes_per_second);
 }
 
 uint32_t RealEngine::await_news(uint32_t seen, Time longest) const {

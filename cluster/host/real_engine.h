@@ -2,6 +2,7 @@
 #pragma once
 
 #include "host/copy_server.h"
+#include "host/patrol.h"
 #include "replica/copy_receiver.h"
 #include "wharf/wharf.h"
 
@@ -11,6 +12,7 @@ struct EngineOptions {
   bool sets_log_keep = false;              // or else the database goes on keeping as much as it did
   std::optional<uint64_t> log_keep_bytes;  // by default a quarter of the database, from 256 MiB to 8 GiB
   uint64_t copy_bytes_per_second = 0;      // 0 is no limit
+  uint64_t check_bytes_per_second = 0;     // see Patrol
   Options handle;                          // for the database
   bool is_spare = false;                   // see Replica
 };
@@ -46,6 +48,7 @@ class RealEngine final : public Engine {
   const std::string& database_id() const { return database_id_; }  // empty if it has none
   double share_sent_to(const Name& standby) const { return copies_.value().share_sent_to(standby); }
   double share_received() const;
+  std::vector<PageId> damaged_pages() { return patrol_ ? patrol_->damaged() : std::vector<PageId>(); }
 
   // The operator's changes, for a cluster whose standbys may lag. They throw Error, and any text is for the operator.
   void found();
@@ -72,6 +75,10 @@ class RealEngine final : public Engine {
   std::optional<CopyPart> read_copy(const Name& standby, const CopyWish& wish, size_t bytes_max) override;
   CopyWish copy_wish() const override;
   void write_copy(const CopyPart& part) override;
+  std::vector<PageId> take_damage_report() override {
+    return patrol_ ? patrol_->take_report() : std::vector<PageId>();
+  }
+  void resend_pages(std::span<const PageId> pages) override { patrol_.value().resend(pages); }
   uint64_t read_ticket() const override { return replica_ ? replica_->read_ticket() : 0; }
   void release_reads(uint64_t ticket) override;
 
@@ -93,6 +100,7 @@ class RealEngine final : public Engine {
   std::optional<Database> database_;
   mutable std::optional<replica::Replica> replica_;
   std::optional<CopyServer> copies_;
+  std::optional<Patrol> patrol_;
   mutable std::optional<replica::CopyReceiver> receiver_;  // made when it is first needed
   mutable std::optional<Point> first_;                     // the first commit, while the log has all
   std::string database_id_;

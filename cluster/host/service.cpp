@@ -43,6 +43,13 @@ Home locked_home(const ServiceOptions& options) {
   return home;
 }
 
+// Where etcd says that the host of this name is, if that is not here.
+std::optional<std::string> other_address(const Record& record, const RelayOptions& own) {
+  const auto listed = record.members.find(own.name);
+  if (listed == record.members.end() || listed->second.address == own.address) return std::nullopt;
+  return listed->second.address;
+}
+
 RelayOptions relay_options(const ServiceOptions& given, const RealEngine& engine) {
   RelayOptions options = options_for_database(given.relay, engine.database_id());
   options.etcd = {};
@@ -101,6 +108,12 @@ void Service::enrol_if_due(Time now) {
     take_up_etcd(etcd_urls_of(*invitation), invitation->database);
   if (!enrolment_ || enrolment_->database.empty() || now < enrol_at_) return;
   const ScopeExit wait([&]() noexcept { enrol_at_ = steady_now() + enrol_gap; });
+  if (const std::optional<StoredRecord> stored = enrolment_->client().find()) {
+    const std::optional<std::string> other = other_address(stored->record, options_.relay);
+    if (other && finds_twin(options_for_database(options_.relay, enrolment_->database), *other))
+      throw Refused(concat("the relay at ", *other, " already has the name '", options_.relay.name,
+                           "'; stop that, or use --name"));
+  }
   enrol(home_, *enrolment_, options_.duty, engine_.last());
   relay_.use_etcd(enrolment_->etcd, settings_for(options_.silence, true));
   last_trouble_.clear();
@@ -141,6 +154,11 @@ void Service::run() {
     put_up_with([&] { enrol_if_due(now); });
     put_up_with([&] { yield_to_a_later_primary(); });
     put_up_with([&] { spare_.tend(relay_, now); });
+    // Otherwise the two would keep ending each other's sessions.
+    if (const auto other =
+            relay_.record() != nullptr ? other_address(*relay_.record(), options_.relay) : std::nullopt)
+      throw Refused(concat("the relay at ", *other, " has taken the name '", options_.relay.name,
+                           "', so this one stops"));
     if (now < tend_at) continue;
     tend_at = now + tend_gap;
     if (engine_.has_lost_database())
@@ -187,10 +205,11 @@ HostReport Service::report() {
     report.problems.push_back(last_trouble_);
   if (enrolment_ && relay_.record() == nullptr)
     report.problems.emplace_back("etcd has not listed this host yet");
-  if (const Record* record = relay_.record(); record != nullptr && record->members.contains(report.name)) {
-    if (const std::string& listed = record->members.at(report.name).address; listed != report.address)
-      report.problems.push_back(printable(concat("the relay at ", listed, " already has the name '",
-                                                 report.name, "'; stop one of them, and restart the other")));
+  if (const std::vector<PageId> damaged = engine_.damaged_pages(); !damaged.empty()) {
+    report.problems.push_back(concat(
+        "pages are damaged here: ", damaged.size(), ", from page ", damaged.front(),
+        report.role == "primary" ? "; move the primary to another host, which will mend them"
+                                 : "; if the primary does not mend them, give this host an empty folder"));
   }
   if (!enrolment_ && report.role != "primary" && !relay_.has_somewhere_to_join())
     report.problems.emplace_back("the relay was not told where the primary is; start it with --join");

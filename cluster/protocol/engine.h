@@ -60,6 +60,10 @@ class Engine {
   // part that answers an earlier wish, and builds on what is no longer here.
   virtual void write_copy(const CopyPart& part) = 0;
 
+  // The pages that a standby should now ask for, since they are damaged. The primary sends them in ordinary commits.
+  virtual std::vector<uint32_t> take_damage_report() { return {}; }
+  virtual void resend_pages(std::span<const uint32_t> /*pages*/) {}
+
   // A reader that wants the latest state takes the next ticket, from 1. This is the last one taken.
   virtual uint64_t read_ticket() const = 0;
   // Lets the readers up to this ticket take their snapshots. A lower ticket than before changes nothing.

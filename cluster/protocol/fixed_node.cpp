@@ -18,22 +18,6 @@ void FixedNode::connected(const Name& peer, Time now) {
   links_.trust_all();
 }
 
-void FixedNode::disconnected(const Name& peer) {
-  close_link(peer);
-  output_.forget(peer);
-}
-
-void FixedNode::receive(const Name& peer, const Message& message, Time now) {
-  const Context context = context_at(now);
-  if (!links_.is_open(peer)) return;
-  try {
-    dispatch(context, peer, message);
-  } catch (const Refused& refused) {
-    context.refuse(peer, refused.what());
-    hang_up(peer);
-  }
-}
-
 void FixedNode::hear(const Name& peer, Time now) {
   if (follower_) follower_->hear(context_at(now), peer, links_);
 }
@@ -41,11 +25,7 @@ void FixedNode::hear(const Name& peer, Time now) {
 Output FixedNode::step(Time now) {
   const Context context = context_at(now);
   take_role(context);
-  for (const Name& peer : links_.peers()) {
-    if (now - links_.last_round_trip(peer) < settings_.link_timeout) continue;
-    context.note("'" + peer + "' has stopped answering");
-    hang_up(peer);
-  }
+  for (const Name& peer : links_.peers()) close_if_silent(context, peer);
   links_.send_pulses(context, only_stance);
   if (leader_) leader_->step(context, links_, true);
   if (follower_) follower_->step(context, false, true);
@@ -80,6 +60,7 @@ void FixedNode::dispatch(const Context& context, const Name& peer, const Message
   if (leader_) {
     if (const auto* ack = std::get_if<Ack>(&message)) return leader_->receive(context, peer, *ack, links_);
     if (const auto* want = std::get_if<WantCopy>(&message)) return leader_->receive(peer, *want);
+    if (const auto* damaged = std::get_if<WantPages>(&message)) return engine_->resend_pages(damaged->pages);
     throw Refused("it sends as a primary, and this host is one too");
   }
   if (const auto* append = std::get_if<Append>(&message)) {
@@ -93,11 +74,6 @@ void FixedNode::dispatch(const Context& context, const Name& peer, const Message
   if (copy == nullptr || !follower_) throw Refused("this host is not the primary");
   refusal_ = {};
   follower_->receive(context, copy->part);
-}
-
-void FixedNode::hang_up(const Name& peer) {
-  close_link(peer);
-  output_.hang_ups.insert(peer);
 }
 
 void FixedNode::close_link(const Name& peer) {

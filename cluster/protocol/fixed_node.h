@@ -6,18 +6,16 @@
 
 #include "protocol/follower.h"
 #include "protocol/leader.h"
-#include "protocol/participant.h"
+#include "protocol/linked_node.h"
 
 namespace wharf::cluster {
 
-class FixedNode final : public Participant {
+class FixedNode final : public LinkedNode {
  public:
   FixedNode(Name name, const Settings& settings, Engine& engine)
-      : name_(std::move(name)), settings_(settings), engine_(&engine) {}
+      : LinkedNode(std::move(name), settings, engine) {}
 
   void connected(const Name& peer, Time now) override;
-  void disconnected(const Name& peer) override;
-  void receive(const Name& peer, const Message& message, Time now) override;
   void hear(const Name& peer, Time now) override;
   [[nodiscard]] Output step(Time now) override;
   Status status() const override;
@@ -26,18 +24,10 @@ class FixedNode final : public Participant {
   bool wants_primary() const { return !leader_ && links_.peers().empty(); }
 
  private:
-  Context context_at(Time now) { return {name_, settings_, *engine_, output_, now}; }
-
   void take_role(const Context& context);
-  void dispatch(const Context& context, const Name& peer, const Message& message);
-  void hang_up(const Name& peer);
-  void close_link(const Name& peer);
+  void dispatch(const Context& context, const Name& peer, const Message& message) override;
+  void close_link(const Name& peer) override;
 
-  Name name_;
-  Settings settings_;
-  Engine* engine_;
-  Output output_;
-  Links links_;
   std::optional<Leader> leader_;
   std::optional<Follower> follower_;
   Refusal refusal_;  // by the peer of a standby's present link

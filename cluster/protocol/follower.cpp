@@ -50,7 +50,7 @@ void Follower::receive(const Context& context, const CopyPart& part) {
   Engine& engine = context.engine;
   pass_confirmed(engine);
   // A copy of what is already here would cut off the commits that follow it.
-  if (advance_to(engine, part.at.point)) return;
+  if (advance_to(engine, part.at.point) || part.at.point.number < engine.confirmed().number) return;
   const CopyCursor cursor = engine.copy_wish().at;
   if (part.at != cursor && (part.at.offset != 0 || part.at.point == cursor.point)) return;
   engine.write_copy(part);
@@ -85,6 +85,8 @@ void Follower::step(const Context& context, bool sure, bool linked) {
     sent_at_ = context.now;
     owes_round_ = false;
   }
+  if (auto pages = engine.take_damage_report(); !pages.empty())
+    context.send(primary_, WantPages{std::move(pages)});
   if (needs_copy() && context.now >= copy_request_due_) {
     context.send(primary_, WantCopy{epoch_, engine.copy_wish()});
     copy_request_due_ = context.now + context.settings.silence;

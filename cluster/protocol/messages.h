@@ -68,6 +68,13 @@ struct Copy {
   bool operator==(const Copy&) const = default;
 };
 
+// These pages are damaged on the standby.
+struct WantPages {
+  std::vector<uint32_t> pages;
+
+  bool operator==(const WantPages&) const = default;
+};
+
 // So that the operators of both sides learn the cause.
 struct Refusal {
   std::string cause;
@@ -94,7 +101,7 @@ struct Commission {
   bool operator==(const Commission&) const = default;
 };
 
-using Message = std::variant<Pulse, Append, Ack, WantCopy, Copy, Refusal, Commission>;
+using Message = std::variant<Pulse, Append, Ack, WantCopy, Copy, Refusal, Commission, WantPages>;
 
 // A spare goes by its host's name and an ending that no member's can have.
 inline Name spare_of(const Name& host) {

@@ -8,7 +8,7 @@ constexpr uint64_t patience_doublings_max = 4;
 }  // namespace
 
 Node::Node(Name name, const Settings& settings, Engine& engine)
-    : name_(std::move(name)), settings_(settings), engine_(&engine) {
+    : LinkedNode(std::move(name), settings, engine) {
   engine.allow_writes(false);
 }
 
@@ -18,23 +18,11 @@ void Node::connected(const Name& peer, Time now) {
     links_.open(peer, now);  // which would be restored with it, and so proves nothing
 }
 
-void Node::disconnected(const Name& peer) {
-  close_link(peer);
-  output_.forget(peer);
-}
-
 void Node::receive(const Name& peer, const Message& message, Time now) {
   const Context context = context_at(now);
   const auto* pulse = std::get_if<Pulse>(&message);
   if (pulse != nullptr && peer == spare_of(name_)) return commission_spare(context, *pulse);
-  if (links_.is_open(peer)) close_if_silent(context, peer);  // first, since this node may have been paused
-  if (!links_.is_open(peer)) return;
-  try {
-    dispatch(context, peer, message);
-  } catch (const Refused& refused) {
-    context.refuse(peer, refused.what());
-    hang_up(peer);
-  }
+  LinkedNode::receive(peer, message, now);
 }
 
 void Node::hear(const Name& peer, Time now) {
@@ -124,6 +112,8 @@ void Node::dispatch(const Context& context, const Name& peer, const Message& mes
     if (leader && ack->epoch == session_.promise) leader->receive(context, peer, *ack, links_);
   } else if (const auto* want = std::get_if<WantCopy>(&message)) {
     if (leader && want->epoch == session_.promise) leader->receive(peer, *want);
+  } else if (const auto* damaged = std::get_if<WantPages>(&message)) {
+    if (leader) engine_->resend_pages(damaged->pages);
   }
 }
 
@@ -153,23 +143,12 @@ void Node::commission_spare(const Context& context, const Pulse& pulse) {
   context.send(spare_of(name_), std::move(commission));
 }
 
-void Node::hang_up(const Name& peer) {
-  close_link(peer);
-  output_.hang_ups.insert(peer);
-}
-
 void Node::close_link(const Name& peer) {
   links_.close(peer);
   if (session_.leader) session_.leader->forget(peer);
   // Another spare would count its rounds and beats anew.
   if (auto& follower = session_.spare_follower; follower && follower->primary() == peer) follower.reset();
   if (peer == spare_of(name_)) spares_beat_ = 0;
-}
-
-void Node::close_if_silent(const Context& context, const Name& peer) {
-  if (context.now - links_.last_round_trip(peer) < settings_.link_timeout) return;
-  context.note("'" + peer + "' has stopped answering");
-  hang_up(peer);
 }
 
 void Node::check_links(const Context& context) {

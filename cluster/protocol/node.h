@@ -4,18 +4,17 @@
 #pragma once
 
 #include "protocol/follower.h"
+#include "protocol/linked_node.h"
 #include "protocol/membership.h"
-#include "protocol/participant.h"
 
 namespace wharf::cluster {
 
-class Node final : public Participant {
+class Node final : public LinkedNode {
  public:
   // Forbids writes: whoever led this engine before is gone.
   Node(Name name, const Settings& settings, Engine& engine);
 
   void connected(const Name& peer, Time now) override;
-  void disconnected(const Name& peer) override;
   void receive(const Name& peer, const Message& message, Time now) override;
   void hear(const Name& peer, Time now) override;
   // Every request to etcd gets one answer, and the next is not made before that.
@@ -47,14 +46,10 @@ class Node final : public Participant {
     std::optional<Time> handing_over_since;
   };
 
-  Context context_at(Time now) { return {name_, settings_, *engine_, output_, now}; }
-
-  void dispatch(const Context& context, const Name& peer, const Message& message);
+  void dispatch(const Context& context, const Name& peer, const Message& message) override;
   void follow(const Context& context, const Name& peer, const Append& append);
   void commission_spare(const Context& context, const Pulse& pulse);
-  void hang_up(const Name& peer);
-  void close_link(const Name& peer);
-  void close_if_silent(const Context& context, const Name& peer);
+  void close_link(const Name& peer) override;
   void check_links(const Context& context);
 
   void learn(const Context& context, const StoredRecord& stored);
@@ -80,11 +75,6 @@ class Node final : public Participant {
   bool may_take_office(Time now) const;
   bool wants_new_epoch(Time now) const;
 
-  Name name_;
-  Settings settings_;
-  Engine* engine_;
-  Output output_;
-  Links links_;
   Session session_;
   bool has_had_session_ = false;  // since when it may hear of an epoch sooner from a peer than from etcd
   bool writes_allowed_ = false;

@@ -18,7 +18,8 @@ std::vector<Message> every_message() {
           WantCopy{1, {{{2, 3, 4}, 5}, "basis"}},
           Copy{1, {{{2, 3, 4}, 5}, "pages", true}},
           Refusal{"why"},
-          Commission{1, {2, 3, 4}, {{"a", "here"}}, 5}};
+          Commission{1, {2, 3, 4}, {{"a", "here"}}, 5},
+          WantPages{{1, 2}}};
 }
 
 Record full_record() {
@@ -62,9 +63,11 @@ TEST(Frames, TheBytesChangeOnlyWithTheVersion) {
   std::string stream;
   append_frame(stream, Greeting{.database = "d", .page_format = "f", .from = "a", .to = "b"});
   for (const Message& message : every_message()) {
-    if (!std::holds_alternative<Commission>(message))
-      append_frame(stream, message);  // which stays on its host
+    // A Commission stays on its host, and a peer that does not know WantPages refuses only that link.
+    if (!std::holds_alternative<Commission>(message) && !std::holds_alternative<WantPages>(message))
+      append_frame(stream, message);
   }
+  EXPECT_EQ(body_of(Message(WantPages{{2}})), "\7\1\0\0\0\2\0\0\0"s);
   uint64_t hash = 0;
   for (const unsigned char byte : stream) hash = hash * 257 + byte;
   EXPECT_EQ(protocol_version, 2U);
@@ -82,7 +85,7 @@ TEST(Frames, DamageIsRefusedWithItsCause) {
   std::string ack = body_of(Message(Ack()));
   ack.back() = 2;
   EXPECT_THAT(refusal_of([&] { decode_message(ack); }), HasSubstr("flag"));
-  EXPECT_THAT(refusal_of([] { decode_message("\7"); }), HasSubstr("no message of kind 7"));
+  EXPECT_THAT(refusal_of([] { decode_message("\10"); }), HasSubstr("no message of kind 8"));
   EXPECT_THAT(refusal_of([] { decode_greeting(body_of(Greeting{.version = 3}) + "more"); }),
               HasSubstr("version 3"));
 }

@@ -331,10 +331,18 @@ TEST_F(Quorum, TheStatusTellsOfATwinAndOfAPrimaryThatCannotBeReplaced) {
   Site twin("c", key_);
   twin.relay_options = c_.relay_options;
   twin.start();
+  twin.await_status(1, "already has the name 'c'");
+  await_whole();
+  EXPECT_EQ(c_.times_logged("a later one has its name"), 0U);
+
+  c_.signal(SIGSTOP);
+  twin.await_status(0, "voters    a, b, c");
+  c_.signal(SIGCONT);
+  EXPECT_THROW(c_.await_log("nothing, since it ends"), std::runtime_error);
+  EXPECT_EQ(c_.times_logged("has taken the name 'c'"), 1U);
+  c_.start();
   c_.await_status(1, "already has the name 'c'");
   twin.kill();
-  c_.kill();
-  c_.start();
   await_whole();
 
   Site& primary = await_primary();

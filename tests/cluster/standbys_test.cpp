@@ -259,6 +259,28 @@ TEST_F(Standbys, TheOperatorMovesThePrimaryWithNoLoss) {
   b_.expect_command({"status"}, 2, "in no cluster");
 }
 
+TEST_F(Standbys, ADamagedPageIsReportedAndThenMendedFromThePrimary) {
+  const std::string marker = "<the bytes that go bad>";
+  primary_.update([&](Transaction& writes) { writes.put(writes.create_table("cold"), "key", marker); });
+  workload_.write(primary_);
+  start_and_await({&b_});
+  for (Site* host : {&a_, &b_}) host->stop();
+  {
+    std::fstream file(b_.path());
+    const std::string bytes(std::istreambuf_iterator<char>(file), {});
+    for (size_t at = 0; (at = bytes.find(marker, at)) != std::string::npos; ++at)
+      file.seekp(static_cast<std::streamoff>(at)).put('#');
+  }
+  b_.start();
+  b_.await_status(1, "pages are damaged here: 1,");
+  a_.start();
+  b_.await_status(0, "following");
+  workload_.await_newest(b_);
+  Database standby = b_.open();
+  standby.checkpoint();
+  EXPECT_THAT(check(standby).damage, testing::IsEmpty());
+}
+
 TEST_F(Standbys, AHistoryThatHasPartedIsRefusedAndKept) {
   keep_little_log();
   start_and_await({&b_});

@@ -10,7 +10,7 @@
 
 namespace wharf::sim {
 
-using HostLinks = std::array<Network::LinkId, host_count>;  // by peer, as one end sees them. 0 is none
+using HostLinks = std::array<Network::LinkId, port_count>;  // by port, as one end sees them. 0 is none
 
 // A machine with its relay's memory. Its workers are not in it, so it is taken when all that they ordered is durable.
 struct MachineImage {
@@ -30,6 +30,8 @@ struct Host {
   std::string path = folder + "db";
 
   Process* relay = nullptr;
+  Process* spare = nullptr;
+  HostLinks spare_links{};
   std::array<Process*, 3> workers{};
   Nanos down_until = 0;
   Backups::Chain backups{};
@@ -46,6 +48,14 @@ struct Host {
   std::optional<MachineImage> image{};
   bool is_restored = false;  // so its next relay goes on from the image
 };
+
+inline bool is_up(const Process* process) {
+  return process != nullptr && process->alive;
+}
+
+inline void kill_spare(World& world, Host& host) {
+  if (is_up(host.spare)) world.injector.kill(*host.spare);
+}
 
 // Some orders of events need sessions that outlast one fault after another, and commits that travel one at a time.
 inline bool has_long_sessions(const Plan& plan) {
@@ -73,6 +83,7 @@ struct Cluster {
 
 // Each returns when the run is ending, or when it feels like closing its handle.
 void serve_as_relay(Cluster& cluster, Host& host);
+void serve_as_spare(Cluster& cluster, Host& host);
 void serve_as_worker(Cluster& cluster, Host& host);
 
 Options node_options(const Plan& plan);

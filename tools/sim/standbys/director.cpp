@@ -117,7 +117,18 @@ class ClusterDirector {
     world_.scheduler.sleep(static_cast<Nanos>(world_.random.scaled(10 * microsecond, 2 * millisecond)));
     if (cluster_.is_ending) return;
     for (Host& host : cluster_.hosts) {
-      if (!is_up(host.relay)) close_sockets(host);
+      if (!is_up(host.relay)) {
+        host.listens = false;
+        host.status = {};
+        kill_spare(world_, host);
+        close_sockets(host.index, host.links);
+      }
+      if (!is_up(host.spare)) {
+        close_sockets(host.index + host_count, host.spare_links);
+        if (cluster_.by_quorum && host.status.role == cluster::Role::primary &&
+            world_.plan.seed / 256 % 4 != 0)
+          host.spare = &start([this, &host] { serve_as_spare(cluster_, host); });
+      }
       if (world_.now() < host.down_until) continue;
       if (!is_up(host.relay)) host.relay = &start([this, &host] { serve_as_relay(cluster_, host); });
       // An image's readers hold the tickets up to its last.
@@ -128,12 +139,10 @@ class ClusterDirector {
     }
   }
 
-  void close_sockets(Host& host) {
-    host.listens = false;
-    host.status = {};
-    for (size_t peer = 0; peer < host_count; ++peer) {
-      if (const Network::LinkId link = std::exchange(host.links[peer], 0))
-        cluster_.network.send(peer, {host.index, link, Network::Closed()});
+  void close_sockets(size_t port, HostLinks& links) {
+    for (size_t peer = 0; peer < port_count; ++peer) {
+      if (const Network::LinkId link = std::exchange(links[peer], 0))
+        cluster_.network.send(peer, {port, link, Network::Closed()});
     }
   }
 

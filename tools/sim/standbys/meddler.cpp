@@ -9,6 +9,7 @@ constexpr Nanos outage_max = 80 * millisecond;
 
 const std::vector<Meddler::Strike> Meddler::strikes{
     {"pause_relay", &Meddler::pause_relay, {2, 2, 1}},
+    {"pause_relay_and_spare", &Meddler::pause_spare, {0, 2, 2}},
     {"kill_relay", &Meddler::kill_relay, {1, 1, 2}},
     {"cut_one_host", &Meddler::cut_power, {2, 2, 2}},
     {"isolate", &Meddler::isolate, {2, 2, 1}},
@@ -38,7 +39,7 @@ Meddler::Meddler(Cluster& cluster)
   next_at_ = soon(gap_max_);
   if (!has_long_sessions(world_.plan)) return;
   const auto other = random_.pick(
-      {&Meddler::call_election, &Meddler::cut_power, &Meddler::put_back_disk, &Meddler::restore});
+      {&Meddler::call_election, &Meddler::pause_spare, &Meddler::put_back_disk, &Meddler::restore});
   std::ranges::transform(strikes, weights_.begin(), [&](const Strike& each) {
     return each.act == &Meddler::depose || each.act == other;
   });
@@ -66,7 +67,7 @@ void Meddler::strike(Host& host) {
 Host& Meddler::primary() {
   if (!cluster_.by_quorum) return cluster_.hosts[cluster_.primary];
   const cluster::Name& name = network_.record().primary;
-  return name.empty() ? any_host() : cluster_.hosts[index_of_host(name)];
+  return name.empty() ? any_host() : cluster_.hosts[port_of(name)];
 }
 
 void Meddler::part(const Host& one, const Host& other, Nanos until) {
@@ -76,9 +77,9 @@ void Meddler::part(const Host& one, const Host& other, Nanos until) {
 
 // Its peers are not told.
 void Meddler::kill_all_on(Host& host) {
-  host.links = {};
+  host.links = host.spare_links = {};
   host.confirmed = {};
-  if (is_up(host.relay)) world_.injector.kill(*host.relay);
+  kill_relay(host);
   for (Process* worker : host.workers) {
     if (is_up(worker)) world_.injector.kill(*worker);
   }
@@ -88,7 +89,16 @@ void Meddler::pause_relay(Host& host) {
   if (is_up(host.relay)) host.relay->paused_until = soon(outage_max);
 }
 
+void Meddler::pause_spare(Host& /*host*/) {
+  Host& host = primary();
+  pause_relay(host);
+  later_.emplace(soon(outage_max / 4), [this, &host] {
+    if (is_up(host.spare)) host.spare->paused_until = soon(2 * outage_max);
+  });
+}
+
 void Meddler::kill_relay(Host& host) {
+  kill_spare(world_, host);
   if (is_up(host.relay)) world_.injector.kill(*host.relay);
 }
 

@@ -5,10 +5,6 @@
 
 namespace wharf::sim {
 
-inline bool is_up(const Process* process) {
-  return process != nullptr && process->alive;
-}
-
 class Meddler {
  public:
   explicit Meddler(Cluster& cluster);
@@ -33,6 +29,7 @@ class Meddler {
   void kill_all_on(Host& host);
 
   void pause_relay(Host& host);
+  void pause_spare(Host& host);
   void kill_relay(Host& host);
   void cut_power(Host& host);
   void isolate(Host& host);

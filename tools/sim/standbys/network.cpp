@@ -26,14 +26,20 @@ void Network::post(size_t to, Nanos due, Arrival arrival) {
   world_.scheduler.wake(&ports_[to], 1);
 }
 
+bool Network::is_cut(size_t from, size_t to) const {
+  return from % host_count != to % host_count &&
+         world_.now() < ports_[to % host_count].deaf_until[from % host_count];
+}
+
 std::optional<Network::LinkId> Network::dial(size_t from, size_t to) {
-  if (world_.now() < std::max(ports_[to].deaf_until[from], ports_[from].deaf_until[to])) return std::nullopt;
+  if (is_cut(from, to) || is_cut(to, from)) return std::nullopt;
   post(to, world_.now(), {from, ++ids_used_, Opened()});
   return ids_used_;
 }
 
 void Network::send(size_t to, Arrival arrival) {
-  if (world_.now() < ports_[to].deaf_until[arrival.from] || random_.one_in(loss_one_in_)) return;
+  if (arrival.from % host_count == to % host_count) return post(to, world_.now(), std::move(arrival));
+  if (is_cut(arrival.from, to) || random_.one_in(loss_one_in_)) return;
   if (random_.one_in(repeat_one_in_)) post(to, after_delay(), arrival);
   post(to, after_delay(), std::move(arrival));
 }
@@ -82,15 +88,15 @@ void Network::edit_record(const std::function<void(cluster::Record&)>& edit) {
                to_string(record.opened), ", voters ", text);
 }
 
-std::optional<Network::Arrival> Network::take(size_t host) {
+std::optional<Network::Arrival> Network::take(size_t port) {
   run_etcd();
-  auto& inbox = ports_[host].inbox;
+  auto& inbox = ports_[port].inbox;
   if (inbox.empty() || inbox.begin()->first > world_.now()) return std::nullopt;
   return std::move(inbox.extract(inbox.begin()).mapped());
 }
 
-void Network::await_arrival(size_t host, Nanos longest) {
-  Port& port = ports_[host];
+void Network::await_arrival(size_t at, Nanos longest) {
+  Port& port = ports_[at];
   for (Nanos end = world_.now() + longest; !std::exchange(port.has_rung, false);) {
     run_etcd();
     if (!port.inbox.empty()) end = std::min(end, port.inbox.begin()->first);
@@ -100,9 +106,9 @@ void Network::await_arrival(size_t host, Nanos longest) {
   }
 }
 
-void Network::ring(size_t host) {
-  ports_[host].has_rung = true;
-  world_.scheduler.wake(&ports_[host], 1);
+void Network::ring(size_t port) {
+  ports_[port].has_rung = true;
+  world_.scheduler.wake(&ports_[port], 1);
 }
 
 void Network::heal() {

@@ -11,8 +11,14 @@ namespace wharf::sim {
 
 inline constexpr size_t host_count = 3;
 inline const std::array<cluster::Name, host_count> host_names{"a", "b", "c"};
-inline size_t index_of_host(const cluster::Name& name) {
-  return name.at(0) - 'a';
+
+// Each host's relay has the port of the host's number, and its spare one that is host_count higher.
+inline constexpr size_t port_count = 2 * host_count;
+inline size_t port_of(const cluster::Name& name) {
+  return name.at(0) - 'a' + (cluster::is_spare(name) ? host_count : 0);
+}
+inline cluster::Name name_of_port(size_t port) {
+  return port < host_count ? host_names[port] : cluster::spare_of(host_names[port - host_count]);
 }
 
 class Network {
@@ -31,12 +37,12 @@ class Network {
   std::optional<LinkId> dial(size_t from, size_t to);
   void send(size_t to, Arrival arrival);
   LinkId ask_etcd(size_t host, const cluster::EtcdRequest& request);
-  std::optional<Arrival> take(size_t host);
-  void await_arrival(size_t host, Nanos longest);  // or a call of `ring`
-  void ring(size_t host);
-  void forget_inbox(size_t host) { ports_[host].inbox.clear(); }
+  std::optional<Arrival> take(size_t port);
+  void await_arrival(size_t at, Nanos longest);  // or a call of `ring`
+  void ring(size_t port);
+  void forget_inbox(size_t port) { ports_[port].inbox.clear(); }
 
-  // Faults. What is sent before that time is lost.
+  // Faults between hosts. What is sent before that time is lost.
   void cut(size_t from, size_t to, Nanos until) { ports_[to].deaf_until[from] = until; }
   void cut_from_etcd(size_t host, Nanos until) { ports_[host].lacks_etcd_until = until; }
   void heal();
@@ -60,6 +66,7 @@ class Network {
     bool is_answered;
   };
 
+  bool is_cut(size_t from, size_t to) const;
   Nanos after_delay();
   void post(size_t to, Nanos due, Arrival arrival);
   void run_etcd();
@@ -70,7 +77,7 @@ class Network {
   uint64_t loss_one_in_ = 0;
   uint64_t repeat_one_in_ = 0;
   uint64_t straggler_one_in_ = 0;
-  std::array<Port, host_count> ports_;
+  std::array<Port, port_count> ports_;
   LinkId ids_used_ = 0;
   cluster::StoredRecord stored_;
   std::multimap<Nanos, Request> requests_;

@@ -1,12 +1,12 @@
-// The loop of a relay, in place of cluster/net/relay.h and cluster/host/service.h.
+// A relay and its spare, in place of cluster/host/service.h and spare_process.h.
 #include "base/scope_exit.h"
 #include "protocol/fixed_node.h"
-#include "standbys/cluster.h"
+#include "protocol/spare.h"
+#include "standbys/loop.h"
 
 namespace wharf::sim {
 namespace {
 
-using cluster::Name;
 using cluster::RealEngine;
 
 constexpr Nanos tend_gap = 5 * millisecond;
@@ -14,10 +14,12 @@ constexpr Nanos tend_gap = 5 * millisecond;
 cluster::EngineOptions engine_options(const Cluster& cluster) {
   const Plan& plan = cluster.world.plan;
   const uint64_t segments = cluster.has_light_work ? 200 : std::array{0, 1, 4, 200}[plan.seed / 8 % 4];
-  return {.sets_log_keep = true,
-          .log_keep_bytes = segments * plan.options.geometry.segment_bytes,
-          .copy_bytes_per_second = plan.seed / 32 % 2 * (10 << 20),
-          .handle = node_options(plan)};
+  return {
+      .sets_log_keep = true,
+      .log_keep_bytes = segments * plan.options.geometry.segment_bytes,
+      .copy_bytes_per_second = plan.seed / 32 % 2 * (10 << 20),
+      .check_bytes_per_second = !cluster.has_light_work && plan.seed / 64 % 4 == 0 ? uint64_t{2} << 30 : 0,
+      .handle = node_options(plan)};
 }
 
 class Relay {
@@ -33,41 +35,30 @@ class Relay {
     }
     engine.start_ringing([&network = network_, &host] { network.ring(host.index); },
                          [&world = world_](const std::string& line) { world.trace(line); });
-    network_.forget_inbox(host.index);
+    engine.before_following([&world = world_, &host] { kill_spare(world, host); });
     host.listens = true;
   }
   Relay(const Relay&) = delete;
   Relay& operator=(const Relay&) = delete;
   ~Relay() {
     host_.listens = false;
-    is_ending_ = true;
+    host_.status = {};
+    kill_spare(world_, host_);
   }
 
   void run() {
     const uint64_t ends_one_in = cluster_.has_light_work ? 0 : 4000;
     while (!cluster_.is_ending && !(world_.actions_left > 0 && world_.random.one_in(ends_one_in))) {
-      if (!watcher_ && engine_.has_database()) watcher_.emplace([this] { watch(); });
       if (world_.now() >= tend_at_) tend();
-      while (const auto arrival = network_.take(host_.index)) receive(*arrival);
-      dial_peers();
-      carry_out(node_->step(now()));
+      loop_.dial(*node_, std::bind_front(&Relay::wants_link_to, this));
+      loop_.turn(*node_);
       observe();
       if (fixed_) obey_operator();
-      network_.await_arrival(host_.index, std::chrono::nanoseconds(cluster_.settings.tick()).count());
+      loop_.wait();
     }
   }
 
  private:
-  cluster::Time now() const { return cluster::Time((world_.now() - clock_lag_) / microsecond); }
-  NodeState& shared_state() const { return engine_.pager().log().region()->node; }
-
-  void watch() {
-    for (uint32_t seen = 0; !is_ending_;) {
-      const uint32_t news = engine_.await_news(seen, std::chrono::milliseconds(10));
-      if (std::exchange(seen, news) != news) network_.ring(host_.index);
-    }
-  }
-
   void tend() try {
     tend_at_ = world_.now() + tend_gap;
     engine_.tend(node_->status());
@@ -75,70 +66,9 @@ class Relay {
     require_excuse(world_, error);
   }
 
-  void receive(const Network::Arrival& arrival) {
-    const Name& peer = host_names[arrival.from];
-    Network::LinkId& link = host_.links[arrival.from];
-    if (const auto* answer = std::get_if<cluster::EtcdAnswer>(&arrival.what)) {
-      if (arrival.link != etcd_request_) return;
-      etcd_request_ = 0;
-      elected_.value().receive(*answer, now());
-    } else if (std::holds_alternative<Network::Opened>(arrival.what)) {
-      link = arrival.link;
-      node_->connected(peer, now());
-    } else if (arrival.link != link || arrival.link == dead_links_[arrival.from]) {
-      return;
-    } else if (const auto* message = std::get_if<cluster::Message>(&arrival.what)) {
-      node_->hear(peer, now());
-      node_->receive(peer, *message, now());
-    } else {
-      link = 0;
-      node_->disconnected(peer);
-    }
-  }
-
-  void dial_peers() {
-    if (world_.now() < dial_at_) return;
-    dial_at_ = world_.now() + std::chrono::nanoseconds(cluster_.settings.heartbeat).count();
-    for (const Host& peer : cluster_.hosts) {
-      const Name& name = host_names[peer.index];
-      const bool is_wanted =
-          elected_ ? elected_->peers_to_dial().contains(name)
-                   : fixed_.value().wants_primary() && peer.status.role == cluster::Role::primary;
-      if (!is_wanted || !peer.listens || &peer == &host_) continue;
-      if (const auto link = network_.dial(host_.index, peer.index))
-        receive({peer.index, *link, Network::Opened()});
-    }
-  }
-
-  void send(const Name& name, decltype(Network::Arrival::what) what) {
-    const size_t peer = index_of_host(name);
-    if (host_.links[peer] == 0) world_.violate("a node used a link that it does not have");
-    if (host_.links[peer] != dead_links_[peer])
-      network_.send(peer, {host_.index, host_.links[peer], std::move(what)});
-  }
-
-  void carry_out(cluster::Output output) {
-    for (const std::string& note : output.notes) judge_note(note);
-    for (auto& [peer, message] : output.messages) send(peer, std::move(message));
-    for (const Name& peer : output.hang_ups) {
-      send(peer, Network::Closed());
-      host_.links[index_of_host(peer)] = 0;
-    }
-    if (output.etcd) etcd_request_ = network_.ask_etcd(host_.index, *output.etcd);
-    if (output.step_within) network_.ring(host_.index);
-  }
-
-  // The relay turns the engine's errors into refusals, which it only logs.
-  void judge_note(const std::string& note) {
-    world_.trace(host_names[host_.index], ": ", note);
-    const auto says = [&](const char* words) { return note.find(words) != std::string::npos; };
-    for (const char* event : {"rewinding", "copied", "leading"}) {
-      if (note.starts_with(event)) world_.count("cluster.", event);
-    }
-    if (std::ranges::any_of(
-            std::array{"have parted", "lost data", "never sent", "not sent", "cannot go back"}, says) ||
-        (says("damaged") && !world_.injector.has_had_io_error()))
-      world_.violate("'", host_names[host_.index], "' says: ", note);
+  bool wants_link_to(const Host& peer) const {
+    if (elected_) return elected_->peers_to_dial().contains(host_names[peer.index]);
+    return fixed_.value().wants_primary() && peer.status.role == cluster::Role::primary;
   }
 
   void observe() {
@@ -161,11 +91,11 @@ class Relay {
     MachineImage image{.files = {},
                        .node = elected_.value(),
                        .links = host_.links,
-                       .awaits_etcd = etcd_request_ != 0,
+                       .awaits_etcd = loop_.awaits_etcd(),
                        .allows_writes = WriteGate(engine_.pager().log()).is_open(),
                        .confirmed = host_.confirmed.number,
                        .read_ticket = engine_.read_ticket(),
-                       .clock = world_.now() - clock_lag_};
+                       .clock = world_.now() - loop_.clock_lag};
     const CommitNumber last = engine_.last().number;
     if (engine_.durable() < last || !std::exchange(host_.wants_image, false)) return;
     world_.trace("an image of ", host_names[host_.index], " is taken");
@@ -173,15 +103,15 @@ class Relay {
     host_.image = std::move(image);
   }
 
-  // Nothing tells it that its links are dead.
   void resume(const MachineImage& image) {
     node_ = &elected_.emplace(image.node);
-    dead_links_ = host_.links = image.links;
-    shared_state().read_ticket.raise(image.read_ticket);
+    loop_.dead_links = host_.links = image.links;
+    engine_.pager().log().region()->node.read_ticket.raise(image.read_ticket);
     engine_.confirm(image.confirmed);
     engine_.allow_writes(image.allows_writes);
-    clock_lag_ = world_.now() - image.clock;
-    if (image.awaits_etcd) elected_->receive(cluster::EtcdAnswer{.failure = "etcd does not answer"}, now());
+    loop_.clock_lag = world_.now() - image.clock;
+    if (image.awaits_etcd)
+      elected_->receive(cluster::EtcdAnswer{.failure = "etcd does not answer"}, loop_.now());
   }
 
   // As `wharf cluster demote` here, and then `promote` on the heir once that has every commit.
@@ -205,15 +135,10 @@ class Relay {
   std::optional<cluster::Node> elected_;
   std::optional<cluster::FixedNode> fixed_;
   cluster::Participant* node_ = nullptr;
-  Network::LinkId etcd_request_ = 0;
-  HostLinks dead_links_{};
-  Nanos clock_lag_ = 0;
   Nanos tend_at_ = 0;
-  Nanos dial_at_ = 0;
   cluster::Point checked_;  // the newest confirmed commit that this host was seen to hold
   bool is_demoted_ = false;
-  bool is_ending_ = false;
-  std::optional<platform::Thread> watcher_;
+  Loop loop_{cluster_, host_.index, host_.links, engine_};
 };
 
 }  // namespace
@@ -226,6 +151,21 @@ void serve_as_relay(Cluster& cluster, Host& host) try {
   Relay(cluster, host, *engine).run();
 } catch (const cluster::Refused& refused) {
   throw Error(Errc::io, refused.what());
+}
+
+void serve_as_spare(Cluster& cluster, Host& host) {
+  RealEngine engine(host.path, host.folder + "relay",
+                    {.handle = node_options(cluster.world.plan), .is_spare = true});
+  cluster::Spare spare(host_names[host.index], cluster.settings, engine);
+  const auto is_wanted = [&](const Host& peer) {
+    if (&peer == &host) return host.spare_links[host.index] == 0;
+    return std::ranges::count(spare.voters_to_dial(), host_names[peer.index], &cluster::Voter::name) != 0;
+  };
+  for (Loop loop(cluster, host.index + host_count, host.spare_links, engine); !cluster.is_ending;
+       loop.wait()) {
+    loop.dial(spare, is_wanted);
+    loop.turn(spare);
+  }
 }
 
 }  // namespace wharf::sim

@@ -1,0 +1,33 @@
+#include "protocol/linked_node.h"
+
+namespace wharf::cluster {
+
+void LinkedNode::disconnected(const Name& peer) {
+  close_link(peer);
+  output_.forget(peer);
+}
+
+void LinkedNode::receive(const Name& peer, const Message& message, Time now) {
+  const Context context = context_at(now);
+  if (links_.is_open(peer)) close_if_silent(context, peer);  // first, since this node may have been paused
+  if (!links_.is_open(peer)) return;
+  try {
+    dispatch(context, peer, message);
+  } catch (const Refused& refused) {
+    context.refuse(peer, refused.what());
+    hang_up(peer);
+  }
+}
+
+void LinkedNode::hang_up(const Name& peer) {
+  close_link(peer);
+  output_.hang_ups.insert(peer);
+}
+
+void LinkedNode::close_if_silent(const Context& context, const Name& peer) {
+  if (context.now - links_.last_round_trip(peer) < settings_.link_timeout) return;
+  context.note("'" + peer + "' has stopped answering");
+  hang_up(peer);
+}
+
+}  // namespace wharf::cluster
