@@ -13,6 +13,7 @@
 // nothing to undo, and a late write harms nothing.
 #pragma once
 
+#include "checkpoint/courtesy.h"
 #include "checkpoint/fence.h"
 #include "files/marks.h"
 #include "read/page_builder.h"
@@ -31,6 +32,11 @@ struct PieceTools {
   PieceTools(const Log& shared_log, const FileSet& file_set, Marks& session_marks, const OwnSlot& own_slot,
              Appender& own_appender);
 
+  void show_progress() {
+    courtesy.offer_core();
+    fence.renew();
+  }
+
   const Log& log;
   const FileSet& files;
   Marks& marks;
@@ -40,6 +46,7 @@ struct PieceTools {
   platform::File writer;  // its sync hears of every failed write-back since its last
   Fence fence;
   PageBuilder pages;
+  Courtesy courtesy{log.region()};
   uint64_t cost = 0;  // of all that its pieces have sent to the disk; see request_cost
   // For a first opener whom nobody has joined yet. No late write can come
   // then, so its roots can be named in the file's header, and need no room in the log.
@@ -55,7 +62,7 @@ class Piece final : public RootWriter {
   Piece(PieceTools& tools, const Deadline& deadline) : Piece(tools, load_root(tools, deadline)) {}
 
   void overwrite(Extent blocks, ByteSpan bytes) override;  // which are free in the last root
-  void show_progress() override { tools_.fence.renew(); }
+  void show_progress() override { tools_.show_progress(); }
   void note_dropped_pages() override { drops_pages_ = true; }
   void note_damage() override {
     tools_.fence.check();  // what a successor has reused since is no damage
@@ -88,6 +95,7 @@ class Piece final : public RootWriter {
   Piece(PieceTools& tools, Last last);
   static Last load_root(PieceTools& tools, const Deadline& deadline);
   void raise_horizon();
+  void await_next_request();
   void write_or_shun(uint64_t offset, ByteSpan bytes);
   bool give_back(Extent blocks, const std::function<void()>& call);
   bool call_announced(Extent blocks, const std::function<void()>& call);
@@ -99,7 +107,8 @@ class Piece final : public RootWriter {
   const Region& region_;
   uint32_t first_new_block_;
   uint64_t retention_cap_ = 0;
-  bool has_unsynced_growth_ = false;
+  std::optional<uint64_t>
+      space_before_growth_;  // the file's, if new blocks have been written since the last sync
   bool drops_pages_ = false;
 };
 
