@@ -55,6 +55,12 @@ constexpr bool is_heavy(platform::Nanos gap, platform::Nanos flush, bool was_hea
   return eased <= gap_max && 2 * eased <= flush;
 }
 
+// So is a load of a few writers who commit without a pause, and so go only as fast as the flushes. A lone one never shares a
+// flush, and gains nothing.
+constexpr bool is_heavy_for_the_eager(platform::Nanos gap, platform::Nanos flush) {
+  return gap <= flush && flush <= 300 * platform::microsecond;
+}
+
 // If nearly all whom a flush served had more work queued, then so will they now, and a pause only lengthens that.
 constexpr bool is_backlogged(uint64_t waiters, uint64_t eager) {
   return 8 * eager >= 7 * waiters;

@@ -59,6 +59,12 @@ TEST(FlushRule, LoadIsHeavyOnlyIfWaitersAreManyAndShareFlushes) {
   EXPECT_TRUE(is_heavy(90 * microsecond, millisecond, true));
 }
 
+TEST(FlushRule, AFewWritersWhoNeverPauseAreAHeavyLoadOnAQuickDisk) {
+  EXPECT_TRUE(is_heavy_for_the_eager(175 * microsecond, 190 * microsecond));
+  EXPECT_FALSE(is_heavy_for_the_eager(200 * microsecond, 150 * microsecond)) << "a lone one";
+  EXPECT_FALSE(is_heavy_for_the_eager(550 * microsecond, millisecond)) << "two, on a slow disk";
+}
+
 TEST(FlushRule, WritersWithWorkQueuedAreNotKeptWaitingForACap) {
   EXPECT_TRUE(is_backlogged(1, 1));
   EXPECT_TRUE(is_backlogged(47, 44));

@@ -43,11 +43,11 @@ struct TrafficState {
     Counter away_ns;  // summed over the eager ones
   };
   alignas(128) Counts arrived;
-  alignas(128) Counts taken;                   // the same, when the last flush took its records
-  Counter waiters_when_back, eager_when_back;  // the same, once all whom it released have come again
-  Counter away_ns;                             // how long an eager one takes to
-  Counter judged_waiters, judged_at;           // when the load was last judged
-  alignas(128) Counter ended_at;               // of the last flush
+  alignas(128) Counts taken;                        // the same, when the last flush took its records
+  Counter waiters_when_back, eager_when_back;       // the same, once all whom it released have come again
+  Counter away_ns;                                  // how long an eager one takes to
+  Counter judged_waiters, judged_eager, judged_at;  // when the load was last judged
+  alignas(128) Counter ended_at;                    // of the last flush
   Counter typical_ns;
   Counter heavy;
   alignas(128) Counter began_at;  // of the last flush
