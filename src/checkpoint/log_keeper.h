@@ -48,6 +48,7 @@ class LogKeeper {
   // Stops the background thread for good. A handle that has seen a sweep fall due makes one piece of it, or
   // short-lived writers would never finish any.
   void stop(const Deadline& deadline);
+  void keep_lead_of_zeros() const { filler_.keep_lead(); }
 
  private:
   struct Tools;

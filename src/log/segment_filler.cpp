@@ -7,6 +7,8 @@ namespace {
 
 constexpr uint64_t lead_per_logged_byte = 2;
 constexpr uint64_t direct_lead_min = 2 << 20;  // the largest unit of the page cache
+constexpr uint32_t lead_tries_max = 40;
+constexpr platform::Nanos nap_for_lead = 250 * platform::microsecond;
 constexpr uint64_t looks_per_lead = 4;
 constexpr platform::Nanos pause_at_full_lead = 16 * platform::millisecond;
 
@@ -64,6 +66,21 @@ void SegmentFiller::after_commit() noexcept {
                              is_wanted_.store(1);
                              (void)worker_.try_nudge();
                            });
+}
+
+void SegmentFiller::keep_lead() const {
+  const SegmentSpace& space = segments_.space();
+  const uint32_t segment_bytes = region_.header().segment_bytes;
+  for (uint32_t tries = 0; tries < lead_tries_max; ++tries) {
+    const Outlook outlook = look();
+    if (!outlook.segment || outlook.lead >= segment_bytes - segment_bytes / 4) return;
+    reached("segments.chunk_keeps_lead");
+    const auto directly =
+        outlook.lead >= direct_lead_min ? std::optional(SegmentSpace::Directly{}) : std::nullopt;
+    if (!space.try_zero(*outlook.segment, std::min(space.zeroed(*outlook.segment) + 1, segment_bytes),
+                        directly))
+      platform::sleep_for(nap_for_lead);
+  }
 }
 
 std::optional<platform::Nanos> SegmentFiller::step() {

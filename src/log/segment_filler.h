@@ -17,6 +17,9 @@ class SegmentFiller {
   SegmentFiller(const Region& region, const Segments& segments);
 
   void after_commit() noexcept;  // starts the thread's work, if that is due and nobody else is at it
+  // For work that logs faster than the thread zeroes. It writes zeros itself until the lead is most of a segment, or
+  // others' commits would find none left, and wait.
+  void keep_lead() const;
   void stop() noexcept { worker_.stop(); }
 
   // Returns the pause before the next step, or nullopt if there is nothing to zero or another is doing it. For one thread.

@@ -33,6 +33,7 @@ void Chunker::check_interrupt() const {
 }
 
 LogPosition Chunker::commit(Lane& lane, const std::function<void(Chunk&)>& work, bool at_once) {
+  if (has_company_ && !at_once) lane.committer().keep_lead_of_zeros();
   if (!at_once) leave_room();
   check_interrupt();
   uint32_t budget = sometimes("txn.tiny_chunk") ? 1 : budget_pages();
