@@ -11,6 +11,7 @@ namespace {
 constexpr uint32_t patch_share_max = 4;  // of a page
 constexpr uint32_t ring_share = 32;      // of the main file
 constexpr uint32_t loads_per_noted_use = 4096;
+constexpr size_t usual_patch_bytes = 192;
 constexpr size_t patch_seal_bytes = 8;
 
 }  // namespace
@@ -43,6 +44,8 @@ Print PagePrints::load(PageId id) const {
   if (loads_++ % loads_per_noted_use == 0) region_->prints.uses.add();
   Print print{};
   platform::copy_shared(&print, area_ + offset_of(id), sizeof print);
+  if (print.patch_bytes != 0)
+    wharf::preload(area_ + print.patch_offset % region_.print_area_bytes(), usual_patch_bytes);
   return print;
 }
 

@@ -20,9 +20,9 @@ void Skimmer::begin(PageId id, LogPosition at, MutableBytes page) {
   page_ = page;
   verified_ = 0;
   patch_.clear();
+  print_ = prints_.load(id);
   builder_.main().read_mapped(image_, page.first(sectors_.end(0)));
   const std::optional<uint64_t> tag = prints_.tag_for(id, at, header_of(page));
-  print_ = prints_.load(id);
   if (print_.tag != tag) return read_whole(tag.has_value());
   if (print_.patch_bytes == Print::too_different) return read_whole(false);
   if (print_.patch_bytes != 0 && !prints_.load_patch(print_, patch_)) return read_whole(true);
