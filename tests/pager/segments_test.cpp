@@ -199,6 +199,15 @@ TEST_F(SegmentsTest, ASegmentIsPassedOverWhileADeadKeepersZerosMayLand) {
   EXPECT_TRUE(space_.try_zero(0, 1));
 }
 
+TEST_F(SegmentsTest, LongWorkZeroesMostOfASegmentAheadAndNoMore) {
+  for (int generations = 0; generations < 3; ++generations) open_generation();
+  const uint32_t current = segments_.find(generation_of(pager_.ordered())).value();
+  ASSERT_LT(space_.zeroed(current), 1 << 20);
+  for (int chunks = 0; chunks < 2; ++chunks) pager_.lane()->committer().keep_lead_of_zeros();
+  EXPECT_GE(space_.zeroed(current), 3 << 20);
+  EXPECT_LT(space_.zeroed(current), 4 << 20);
+}
+
 TEST_F(SegmentsTest, TheFillerSlowsDownAsItsLeadGrows) {
   for (int generations = 0; generations < 3; ++generations) open_generation();
   SegmentFiller filler(region_, segments_);
