@@ -43,7 +43,8 @@ void renew_in_tray(RootWriter& piece, PageBuilder& builder, uint32_t number, std
     const Line line = piece.map().line(group);
     const bool may_be_stored = (line.pages() & page_bit(grid.index_of(id))) != 0 || line.lost != 0 ||
                                piece.map().is_unreadable(group);
-    if (may_be_stored && !caught(read, Errc::corrupt, Errc::io))
+    // A page that was placed after that floor has no older version, which can pass for one that has expired.
+    if (may_be_stored && !caught(read, Errc::corrupt, Errc::io, Errc::snapshot_expired))
       versions.push_back({id, whole_version(page)});
     piece.show_progress();
   }
