@@ -195,7 +195,8 @@ void allocate_first_reserve(const platform::File& file) {
             blocks_needed(grid, root.full_images, root.end, root.used_groups, root.page_limit) - root.end) +
         spare_bytes_for(grid.page_bytes, header.identity.segment_bytes,
                         std::min<uint64_t>(root.page_limit, uint64_t{root.used_groups} * grid.group_pages));
-    if (file.disk_room() >= bytes + bytes_for_a_name) file.allocate(grid.offset_of_block(root.end), bytes);
+    const uint64_t room = std::max(file.disk_room(), bytes_for_a_name) - bytes_for_a_name;
+    if (room >= bytes / 2) file.allocate(grid.offset_of_block(root.end), std::min(room, bytes));
   });
 }
 
