@@ -12,8 +12,7 @@ uint32_t Builder::OpenNode::add(std::string_view key, const Payload& payload) {
   return measure.bytes();
 }
 
-Builder::Builder(const PageReader& pages, PageSink& sink)
-    : pages_(pages), sink_(sink), body_(pages.body_bytes()) {
+Builder::Builder(const PageReader& pages, PageSink& sink) : pages_(pages), sink_(sink) {
   open_.emplace_back(pages.body_bytes(), 0);
 }
 
@@ -26,7 +25,7 @@ void Builder::add(std::string_view key, std::string_view bytes, bool flag) {
          "duplicates");
   }
   usable_ = false;
-  const Value value = write_value(sink_, body_.size(), key.size(), bytes, flag);
+  const Value value = write_value(sink_, pages_.body_bytes(), key.size(), bytes, flag);
   if (value.is_large()) root_flags_ = NodeHeader::has_large_values;
   add_entry(0, key, Payload(value));
   usable_ = true;
@@ -39,9 +38,9 @@ PageId Builder::finish() {
 }
 
 void Builder::add_entry(uint32_t level, std::string_view key, const Payload& payload) {
-  if (level == open_.size()) open_.emplace_back(body_.size(), level);
+  if (level == open_.size()) open_.emplace_back(pages_.body_bytes(), level);
   OpenNode& node = open_[level];
-  if (node.add(key, payload) <= node_capacity(body_.size())) return;
+  if (node.add(key, payload) <= node_capacity(pages_.body_bytes())) return;
 
   // A branch holds its last child back for the next, which thus has two even if no more come.
   const uint32_t end = node.entries.size() - 1 - node.entries.unkeyed();
@@ -59,7 +58,7 @@ void Builder::close(uint32_t level, uint32_t end) {
 }
 
 PageId Builder::write_node(const Entries& entries, uint32_t end, uint8_t root_flags) {
-  std::ranges::fill(body_, 0);
+  body_.assign(pages_.body_bytes(), 0);
   store(body_.data() + offsetof(NodeHeader, root_flags), root_flags);
   entries.write(0, end, body_.data());
   const PageId id = sink_.take(1).first;

@@ -47,12 +47,20 @@ bool WorkspaceCursor::seek_before(std::optional<Bytes> key) {
 }
 
 bool WorkspaceCursor::seek_past_gap(std::optional<Bytes> key, Direction direction) {
-  if (workspace_.writes().find(table_.id) == nullptr) return start_at(key, direction, false);
-  const uint64_t revivals = workspace_.writes().revivals();
-  const bool known = gap_ && gap_->from == key && gap_->direction == direction && gap_->revivals == revivals;
-  if (!start_at(known ? std::optional<Bytes>(gap_->to) : key, direction, false)) return false;
-  gap_ = {std::optional<std::string>(key), direction, std::string(merged_.key()), revivals};
-  if (direction == Direction::backward) gap_->to.push_back('\0');
+  const WriteSet& writes = workspace_.writes();
+  const TableWrites* const own = writes.find(table_.id);
+  if (own == nullptr) return start_at(key, direction, false);
+  const uint64_t revivals = writes.revivals(*own);
+  const bool is_forward = direction == Direction::forward;
+  const auto fits = [&](const std::optional<Gap>& gap) {
+    return gap && gap->table == table_.id && gap->from == key && gap->is_forward == is_forward &&
+           gap->revivals == revivals && gap->to >= range_.begin && (!range_.end || gap->to <= *range_.end);
+  };
+  if (fits(writes.last_gap())) gap_ = writes.last_gap();
+  if (!start_at(gap_ && fits(gap_) ? std::optional<Bytes>(gap_->to) : key, direction, false)) return false;
+  gap_ = {std::optional<std::string>(key), is_forward, std::string(merged_.key()), table_.id, revivals};
+  if (!is_forward) gap_->to.push_back('\0');
+  writes.last_gap() = gap_;
   return true;
 }
 

@@ -28,15 +28,6 @@ class WorkspaceCursor final : private tree::LeafObserver {
  private:
   enum class Place : uint8_t { no_row, on_row, lost };
 
-  // A stretch that the last seek found empty. Only a put or a rollback can change that, so the same seek can
-  // start past it. Otherwise "erase the first row, until there is none" would take quadratic time.
-  struct Gap {
-    std::optional<std::string> from;
-    Direction direction;
-    std::string to;
-    uint64_t revivals;
-  };
-
   void entered(const PageRef& leaf) override;
   bool seek_past_gap(std::optional<Bytes> key, Direction direction);
   bool step_with_care(Direction direction);

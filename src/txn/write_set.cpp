@@ -46,7 +46,7 @@ TableWrites& WriteSet::writes_to(uint64_t table) {
 }
 
 void WriteSet::set_row(TableWrites& table, Bytes key, const Write& write) {
-  if (write.kind != Write::Kind::erase) ++revivals_;
+  if (write.kind != Write::Kind::erase) table.revived_at = version_;
   assign(table.rows, key, write);
   totals_.bytes += key.size() + write.value.size();
 }
@@ -151,8 +151,7 @@ bool WriteSet::rollback_to(uint64_t id) {
   for (const Loan& loan : loans_) kept = arena_.mark_above(arena_.mark_above(kept, loan.key), loan.value);
   arena_.rewind(kept);
   marks_.erase(mark + 1, marks_.end());
-  ++revivals_;
-  ++version_;
+  rolled_back_at_ = ++version_;
   return true;
 }
 
@@ -163,6 +162,7 @@ void WriteSet::clear() {
   names_.clear();
   arena_.reset();
   totals_ = {};
+  last_gap_.reset();
 }
 
 uint64_t WriteSet::row_count() const {

@@ -18,6 +18,16 @@ struct Write {
   uint64_t amount = 0;  // of an add, to whatever is committed
 };
 
+// A stretch that a seek found empty. Only a put or a rollback can change that, so the same seek can
+// start past it. Otherwise "erase the first row, until there is none" would take quadratic time.
+struct Gap {
+  std::optional<std::string> from;
+  bool is_forward;
+  std::string to;
+  uint64_t table;
+  uint64_t revivals;
+};
+
 // The ranges are erased first and the rows written after, so a row wins over a range that holds it.
 struct TableWrites {
   using Rows = std::pmr::map<Bytes, Write>;
@@ -35,8 +45,9 @@ struct TableWrites {
 
   Rows rows;
   Ranges erased;
-  Hidden loaded;  // a bulk load's rows, in place of those two
-  Bytes name;     // if created or dropped
+  Hidden loaded;            // a bulk load's rows, in place of those two
+  Bytes name;               // if created or dropped
+  uint64_t revived_at = 0;  // the write set's version at the last put or add
   bool created = false;
   bool dropped = false;
 };
@@ -85,7 +96,9 @@ class WriteSet {
   uint64_t row_count() const;  // an erased range, a load, or a table created or dropped counts as one
   uint64_t version() const { return version_; }  // changes with every write and rollback
 
-  uint64_t revivals() const { return revivals_; }  // changes whenever an absent row may have appeared
+  // It changes whenever an absent row may have appeared in that table.
+  uint64_t revivals(const TableWrites& table) const { return std::max(table.revived_at, rolled_back_at_); }
+  std::optional<Gap>& last_gap() const { return last_gap_; }  // that any cursor found
 
  private:
   struct Mark {
@@ -113,7 +126,8 @@ class WriteSet {
   Names names_{arena_.memory()};
   Totals totals_;
   uint64_t version_ = 0;
-  uint64_t revivals_ = 0;
+  uint64_t rolled_back_at_ = 0;
+  mutable std::optional<Gap> last_gap_;
   Loans loans_;
   std::vector<Mark> marks_;
   std::vector<std::function<void()>> undo_;

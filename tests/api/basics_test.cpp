@@ -236,5 +236,26 @@ TEST_F(Basics, ABulkLoadNeedsItsTableToStayEmpty) {
   EXPECT_EQ(rows(), (Rows{{"first", "1"}}));
 }
 
+using EmptyingAQueue = Api;
+
+// A cursor that went over all the erased rows each time would take minutes.
+TEST_F(EmptyingAQueue, NewCursorsStartPastWhatWasErasedUntilARowIsPutThere) {
+  constexpr uint64_t count = 100'000;
+  load(numbered_rows(count, 1));
+  const Table done = db().table("done");
+  Transaction transaction = db().begin();
+  const auto first_key = [&] {
+    Cursor cursor = transaction.scan(table_);
+    return cursor.first() ? std::string(cursor.key()) : "none";
+  };
+  for (uint64_t row = 0; row + 1 < count; ++row) {
+    ASSERT_EQ(first_key(), key_of(row));
+    transaction.erase(table_, key_of(row));
+    transaction.put(done, key_of(row), "");
+  }
+  transaction.put(table_, key_of(7), "again");
+  EXPECT_EQ(first_key(), key_of(7));
+}
+
 }  // namespace
 }  // namespace wharf::test
