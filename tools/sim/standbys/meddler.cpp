@@ -178,7 +178,11 @@ void Meddler::forget_soon(Host& host, const std::function<void()>& forget) {
   const Nanos time = soon(random_.one_in(2) ? outage_max / 4 : outage_max);
   const Host& other = cluster_.hosts[(host.index + random_.between(1, 2)) % host_count];
   const Nanos parted_until = time + random_.pick({0, 5, 30}) * millisecond;
-  if (!random_.one_in(4)) part(primary(), other, parted_until);
+  if (random_.one_in(3)) {
+    network_.starve(other.index, time + outage_max);
+  } else if (!random_.one_in(4)) {
+    part(primary(), other, parted_until);
+  }
   is_about_to_forget_ = true;
   later_.emplace(time, [this, &host, forget] {
     is_about_to_forget_ = host.wants_image = false;
@@ -189,6 +193,7 @@ void Meddler::forget_soon(Host& host, const std::function<void()>& forget) {
     world_.count("cluster.", "forgot");
     kill_all_on(host);
     forget();
+    if (random_.one_in(3)) network_.starve(host.index, soon(outage_max));
     if (random_.one_in(6)) {
       for (Host& each : cluster_.hosts) cut_power(each);
     }

@@ -40,6 +40,8 @@ std::optional<Network::LinkId> Network::dial(size_t from, size_t to) {
 void Network::send(size_t to, Arrival arrival) {
   if (arrival.from % host_count == to % host_count) return post(to, world_.now(), std::move(arrival));
   if (is_cut(arrival.from, to) || random_.one_in(loss_one_in_)) return;
+  const auto* append = std::get_if<cluster::Append>(std::get_if<cluster::Message>(&arrival.what));
+  if (append != nullptr && !append->commits.empty() && world_.now() < ports_[to].starved_until) return;
   if (random_.one_in(repeat_one_in_)) post(to, after_delay(), arrival);
   post(to, after_delay(), std::move(arrival));
 }
@@ -114,7 +116,7 @@ void Network::ring(size_t port) {
 void Network::heal() {
   for (Port& port : ports_) {
     port.deaf_until = {};
-    port.lacks_etcd_until = 0;
+    port.starved_until = port.lacks_etcd_until = 0;
   }
 }
 

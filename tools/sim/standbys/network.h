@@ -44,6 +44,7 @@ class Network {
 
   // Faults between hosts. What is sent before that time is lost.
   void cut(size_t from, size_t to, Nanos until) { ports_[to].deaf_until[from] = until; }
+  void starve(size_t host, Nanos until) { ports_[host].starved_until = until; }  // of commits only
   void cut_from_etcd(size_t host, Nanos until) { ports_[host].lacks_etcd_until = until; }
   void heal();
   void calm();  // heals, and loses, repeats and holds back nothing more
@@ -56,6 +57,7 @@ class Network {
   struct Port {
     std::multimap<Nanos, Arrival> inbox;
     std::array<Nanos, host_count> deaf_until{};
+    Nanos starved_until = 0;
     Nanos lacks_etcd_until = 0;
     bool has_rung = false;
   };
