@@ -45,7 +45,7 @@ I expected the hints and the uncached fetch to help many readers, since they mov
 
 The system call is the only large item, and it stays. The kernel kills a thread that meets a bad sector through a mapping with `SIGBUS` blocked, and nothing but a call tells whether the program has blocked it since
 the last get. Asking once a millisecond would leave that millisecond open, and wrapping `pthread_sigmask` would miss handlers and `siglongjmp`. What could be done was done: one get, one batch or one large value now makes the call once
-(`OwnCodeOnly`), where it made one for each page. Even with no call the ratios would be about 0.8 and 0.55. The rest needs a unit of verification that is smaller than a page, which is a change of format.
+(`OwnCodeOnly`), where it made one for each page. Even with no call the ratios would be about 0.8 and 0.55. The rest needs a unit of verification that is smaller than a page, which [prints](prints.md) later gave without a change of format.
 
 ## Cold rows
 

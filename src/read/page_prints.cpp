@@ -56,7 +56,7 @@ bool PagePrints::load_patch(const Print& print, Buffer& into) const {
   return wharf::load<uint64_t>(into.data()) == checksum(into.span().subspan(patch_seal_bytes), print.tag);
 }
 
-// With small pages, each look at a print would cost as much as one at the main file.
+// Without huge pages, each look at a print would cost as much as one at the main file.
 void PagePrints::write(uint64_t offset, ByteSpan bytes) const {
   constexpr uint64_t step = PrintState::huge_page_bytes;
   Atomic<bool>& is_huge = region_->prints.is_huge.at(offset / step);

@@ -1,5 +1,7 @@
 #include "tree/node.h"
 
+#include <tuple>
+
 #include "base/hooks.h"
 #include "base/preload.h"
 
@@ -71,7 +73,9 @@ uint32_t Node::count_heads_below(uint32_t head, SearchGuide* guide) const {
   const bool is_guided =
       guide != nullptr && (count_ >= 4 * SearchGuide::parts || sometimes("tree.guides_search"));
   if (level_ == 1 && !is_guided) preload(heads, count_ * sizeof(CellPointer));
-  auto [low, size] = is_guided ? narrow_by_guide(head, *guide) : std::pair<size_t, size_t>(0, count_);
+  size_t low = 0;
+  size_t size = count_;
+  if (is_guided) std::tie(low, size) = narrow_by_guide(head, *guide);
   while (size >= ways) {
     const size_t part = size / ways;
     size_t parts_below = 0;
