@@ -16,6 +16,7 @@
 #include "history/tokens.h"
 #include "shared/confirmed.h"
 #include "shared/page_alarms.h"
+#include "tree/cursor.h"
 #include "txn/compare.h"
 
 namespace wharf {
@@ -93,19 +94,24 @@ class Commits {
 
 using VisitLeaf = std::function<void(PageId, KeyRange)>;
 
-// Names each leaf that covers part of `keys`, with that part, without reading it.
-void for_each_leaf(PageReader& pages, const tree::Node& node, KeyRange keys, const VisitLeaf& visit) {
+// Names each leaf that covers part of `keys`, with that part, without reading it. With `only`, it names just the leaf
+// that covers that key.
+void for_each_leaf(PageReader& pages, const tree::Node& node, KeyRange keys, const VisitLeaf& visit,
+                   std::vector<PageId>* branches, std::optional<Bytes> only = std::nullopt) {
   if (node.is_leaf()) return visit(node.id(), keys);
+  if (branches != nullptr) branches->push_back(node.id());
   const uint32_t first = node.child_index(keys.begin);
   const uint32_t last = keys.end ? node.search(*keys.end).index : node.count();
-  std::string lower(keys.begin);
-  for (uint32_t index = first; index <= last; ++index) {
+  const uint32_t from = only ? std::max(first, node.child_index(*only)) : first;
+  const uint32_t to = only ? std::min(last, from) : last;
+  std::string lower = from == first ? std::string(keys.begin) : node.key(from - 1);
+  for (uint32_t index = from; index <= to; ++index) {
     std::string upper = index < last ? node.key(index) : std::string();
     const KeyRange part{lower, index < last ? std::optional<Bytes>(upper) : keys.end};
     if (node.level() == 1) {
       visit(node.child(index), part);
     } else {
-      for_each_leaf(pages, tree::read_child(pages, node, index).node, part, visit);
+      for_each_leaf(pages, tree::read_child(pages, node, index).node, part, visit, branches, only);
     }
     lower = std::move(upper);
   }
@@ -131,9 +137,9 @@ class Sight {
   void let_go() { lane_->unpin(); }
   const txn::Shape& shape() { return catalog_.shape(*lane_, table_.id); }
 
-  void for_each_leaf(const VisitLeaf& visit) {
+  void for_each_leaf(const VisitLeaf& visit, std::vector<PageId>* branches = nullptr) {
     const auto walk = [&](PageId root, KeyRange keys, const VisitLeaf& on_leaf) {
-      if (root != 0) ops::for_each_leaf(*lane_, tree::read_node(*lane_, root).node, keys, on_leaf);
+      if (root != 0) ops::for_each_leaf(*lane_, tree::read_node(*lane_, root).node, keys, on_leaf, branches);
     };
     walk(shape().base, keys_, visit);
     for (const txn::Layer& layer : shape().newest_first()) {
@@ -143,9 +149,9 @@ class Sight {
   }
 
   // In order. A commit that changes none of them changes neither the rows nor this list.
-  std::vector<PageId> telltales() {
+  std::vector<PageId> telltales(std::vector<PageId>* branches = nullptr) {
     std::vector<PageId> pages{tree::root_page};
-    for_each_leaf([&](PageId id, KeyRange /*keys*/) { pages.push_back(id); });
+    for_each_leaf([&](PageId id, KeyRange /*keys*/) { pages.push_back(id); }, branches);
     std::ranges::sort(pages);
     return pages;
   }
@@ -157,15 +163,37 @@ class Sight {
   // Whether the commit that leads from here to `after` changed the rows.
   bool changed_by(const Commit& commit, Sight& after) {
     if (!shape().exists() || !after.shape().exists()) return shape().exists() != after.shape().exists();
-    if (shape() != after.shape()) return differs(after, keys_);
+    const bool is_layered = has_layered_rows() || after.has_layered_rows();
+    if (is_layered ? shape() != after.shape() : shape().base != after.shape().base)
+      return differs(after, keys_);
     bool changed = false;
-    for_each_leaf([&](PageId id, KeyRange keys) {
+    const auto compare = [&](PageId id, KeyRange keys) {
       changed = changed || (std::ranges::count(commit.pages, id) != 0 && differs(after, keys));
-    });
+    };
+    is_layered
+        ? for_each_leaf(compare)
+        : ops::for_each_leaf(*lane_, tree::read_node(*lane_, shape().base).node, keys_, compare, nullptr);
+    return changed;
+  }
+
+  // The same for one leaf below a branch, if the table has no layers and the commit changed no branch.
+  bool leaf_differs(PageId leaf, Sight& after) {
+    bool changed = false;
+    ops::for_each_leaf(
+        *lane_, tree::read_node(*lane_, shape().base).node, keys_,
+        [&](PageId /*id*/, KeyRange keys) { changed = differs(after, keys); }, nullptr,
+        tree::read_node(*lane_, leaf).node.key(0));
     return changed;
   }
 
  private:
+  bool has_layered_rows() {
+    return std::ranges::any_of(shape().newest_first(), [&](const txn::Layer& layer) {
+      tree::Cursor rows(*lane_, layer.rows);
+      return layer.erased != 0 || (rows.seek(keys_.begin) && keys_.ends_after(rows.key()));
+    });
+  }
+
   bool differs(Sight& other, KeyRange keys) {
     return !txn::same_rows({*lane_, catalog_}, {*other.lane_, other.catalog_}, table_.id, keys);
   }
@@ -243,7 +271,17 @@ class RowWatch final : public Watch {
       after_->move_to_newest();
       if (!after_->shape().exists()) txn::fail_no_such_table(pager_.path(), table_);
     }
-    telltales_ = before_->telltales();
+    branches_.clear();
+    telltales_.clear();
+    telltales_ = before_->telltales(&branches_);
+    std::ranges::sort(branches_);
+  }
+
+  // Then a commit costs no walk of a wide range.
+  bool has_same_leaves(const Commit& commit) {
+    const auto is_branch = [&](PageId id) { return std::ranges::binary_search(branches_, id); };
+    return !branches_.empty() && before_->shape() == after_->shape() && before_->shape().layer_count == 0 &&
+           std::ranges::none_of(commit.pages, is_branch);
   }
 
   std::optional<Change> follow_log() {
@@ -261,10 +299,15 @@ class RowWatch final : public Watch {
       const auto is_telltale = [&](PageId id) { return std::ranges::binary_search(telltales_, id); };
       if (std::ranges::any_of(commit->pages, is_telltale)) {
         if (!try_see_rows() || !after_->move_to(commit->end)) return std::nullopt;
-        if (before_->changed_by(*commit, *after_))
+        const bool keeps_leaves = has_same_leaves(*commit);
+        const auto differs = [&](PageId id) {
+          return id != tree::root_page && is_telltale(id) && before_->leaf_differs(id, *after_);
+        };
+        if (keeps_leaves ? std::ranges::any_of(commit->pages, differs)
+                         : before_->changed_by(*commit, *after_))
           return Change{Change::Kind::certain, number_of(commit->end)};
         before_.swap(after_);
-        take_stock();
+        if (!keeps_leaves) take_stock();
       }
       seen_ = commit->end;
     }
@@ -284,6 +327,7 @@ class RowWatch final : public Watch {
   std::unique_ptr<Sight> before_;  // null, or it has the rows as they are at seen_
   std::unique_ptr<Sight> after_;
   std::vector<PageId> telltales_;
+  std::vector<PageId> branches_;  // above those, in order
   LogPosition seen_;
 };
 
