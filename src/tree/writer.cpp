@@ -83,6 +83,12 @@ bool Writer::erase(std::string_view key, ValuePages value_pages) {
   return true;
 }
 
+bool Writer::has_no_row_between(std::string_view begin, std::string_view end) {
+  path_.seek(begin);
+  const Step& at = path_.leaf();
+  return at.index < at.node.count() && at.node.compare(at.index, end) >= 0;
+}
+
 std::optional<std::string> Writer::erase_range(std::string_view begin, std::optional<std::string_view> end,
                                                ValuePages value_pages) {
   for (bool first_step = true;; first_step = false) {

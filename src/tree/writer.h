@@ -44,6 +44,9 @@ class Writer {
   // page, so with a small commit limit and a deep tree, try the first call anyway.
   uint32_t erase_pages_max();
 
+  // Then ranges on either side can be erased as one. It says no at the end of a leaf.
+  bool has_no_row_between(std::string_view begin, std::string_view end);
+
  private:
   void store_row(std::string_view key, bool exists, const Value& value);
   void release_value(uint32_t index);

@@ -50,7 +50,8 @@ std::optional<KeyRange> TreeSource::erased_around(Bytes key) {
 }
 
 bool BufferSource::seek(std::optional<Bytes> key, Direction direction) {
-  row = key ? writes->rows.lower_bound(*key) : writes->rows.end();
+  const bool is_past_all = !key || writes->rows.empty() || writes->rows.rbegin()->first < *key;
+  row = is_past_all ? writes->rows.end() : writes->rows.lower_bound(*key);
   return direction == Direction::forward ? row != writes->rows.end() : step(direction);
 }
 

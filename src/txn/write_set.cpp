@@ -62,6 +62,9 @@ void WriteSet::erase(uint64_t table, Bytes key) {
 // Joins the range with those that it touches.
 void WriteSet::add_erased(TableWrites::Ranges& erased, KeyRange range) {
   if (range.end) range.end = arena_.copy(*range.end);
+  const bool is_past_all =
+      erased.empty() || (erased.rbegin()->second && erased.rbegin()->second < range.begin);
+  if (is_past_all) return assign(erased, range.begin, range.end);
   const auto is_reached = [&](auto other) {
     return other != erased.end() && (!range.end || other->first <= *range.end);
   };

@@ -35,11 +35,26 @@ void discard(PageEditor& pages, uint64_t hidden_id, PageId root) {
 // While a range is listed, puts of its keys go into the layer (apply.h). So whatever the base holds there is
 // old, and each chunk can start again at the range's beginning.
 void erase_ranges(Chunk& pages, const LayerEntry& layer, PageId base, uint32_t ranges_max) {
-  for (uint32_t done = 0; done < ranges_max && (done == 0 || pages.pages_left() > 0); ++done) {
-    const auto range = first_range(pages, layer);
-    if (!range || tree::Writer(pages, base).erase_range(range->begin, view_of(*range).end)) return;
-    tree::Writer(pages, layer.erased.root).erase(range->begin);
+  std::optional<std::string> rest;
+  {
+    tree::Cursor ranges(pages, layer.erased.root);
+    tree::Writer writer(pages, base);
+    std::string buffer;
+    ranges.first();
+    for (uint32_t done = 0;
+         ranges.valid() && !rest && (done == 0 || (done < ranges_max && pages.pages_left() > 0));) {
+      Range joined{std::string(ranges.key())};
+      do {
+        joined.end = erased_range_at(pages, ranges, buffer).end;
+        ++done;
+      } while (ranges.next() && joined.end && done < ranges_max && pages.pages_left() > 0 &&
+               writer.has_no_row_between(*joined.end, ranges.key()));
+      if (writer.erase_range(joined.begin, view_of(joined).end)) rest = joined.begin;
+    }
+    if (!rest && ranges.valid()) rest = ranges.key();
   }
+  tree::Writer(pages.whole_commit(), layer.erased.root)
+      .erase_range("", rest);  // any that stay are done again
 }
 
 void move_rows(Chunk& pages, PageId rows_root, PageId base, uint32_t rows_max) {
