@@ -23,7 +23,7 @@ struct alignas(128) WaiterState {
   Atomic<uint32_t> timekeeper_round;  // a waiter undertook to start it
   // What they sleep on. Bit 0 is set by each sleeper, and cleared by whoever is about to wake them all.
   using Bell = Atomic<uint32_t>;
-  alignas(128) std::array<Bell, 4> early_bells;  // by round, for those who would spin
+  alignas(128) std::array<Bell, 4> early_bells;  // by round, for those who would spin, or pass a wake on
   std::array<Bell, 4> late_bells;                // for the others, who are left asleep until the end
   Bell watchers_bell;
 };
