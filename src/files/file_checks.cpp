@@ -35,14 +35,19 @@ void FileChecks::after_flush() const {
   if (region_->marks.files_in_doubt.load() != 0) files_.check_names();
 }
 
-// A new access list shows only in the time of change, which checkpoints move too.
-void FileChecks::check_rights(const platform::FileStatus& main) {
-  const uint64_t changed = files_.main().provenance().changed;
+// The time of change would show a new access list too. But once that has been asked for, the kernel dates the file's next write
+// exactly, so that a flush would have to store an inode for each write of a checkpoint. The log's own rights count as well: the
+// main file's may have been widened, followed and narrowed again since the last look.
+void FileChecks::check_rights(const FileSet::Statuses& statuses) {
+  const auto& [main, log] = statuses;
+  const std::array parts = {files_.main().access_list_digest(), files_.side().log().access_list_digest(),
+                            log.rights};
+  const uint64_t rest = checksum(bytes_of(parts), 0);
   if (main.rights != rights_seen_.get() ||
-      (changed != change_seen_.get() && !files_.side().log().is_private_like(files_.main())))
+      (rest != rest_seen_.get() && !files_.side().log().is_private_like(files_.main())))
     files_.side().require_private();
   rights_seen_.set(main.rights);
-  change_seen_.set(changed);
+  rest_seen_.set(rest);
 }
 
 // The first commit of each period, in any process, looks at the access lists, since two changes may share a time. Unless it

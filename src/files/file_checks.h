@@ -19,12 +19,13 @@ class FileChecks {
   void after_flush() const;
 
  private:
-  void check_rights(const platform::FileStatus& main);
+  void check_rights(const FileSet::Statuses& statuses);
   void tend();
 
   const Region& region_;
   const FileSet& files_;
-  Counter rights_seen_{}, change_seen_{};  // the main file's, when the log was last found private
+  // When the log was last found private: the main file's rights, and a digest of the log's and of both access lists.
+  Counter rights_seen_{}, rest_seen_{};
 };
 
 }  // namespace wharf

@@ -42,6 +42,12 @@ ssize_t read_list(int file, std::span<char> into) {
   return getxattr(concat("/proc/self/fd/", file).c_str(), list_attribute, into.data(), into.size());
 }
 
+std::vector<char> list_bytes_of(int file) {
+  std::vector<char> bytes(std::max<ssize_t>(0, read_list(file, {})));
+  if (!bytes.empty()) bytes.resize(std::max<ssize_t>(0, read_list(file, bytes)));
+  return bytes;
+}
+
 // For a directory, the right to enter stands for both reading and writing.
 Rights rights_of(int file) {
   struct statx status {};
@@ -50,8 +56,7 @@ Rights rights_of(int file) {
     if (!S_ISDIR(status.stx_mode)) return bits & read_write;
     return (bits & ACL_EXECUTE) != 0 ? read_write : 0;
   };
-  std::vector<char> bytes(std::max<ssize_t>(0, read_list(file, {})));
-  if (!bytes.empty()) bytes.resize(std::max<ssize_t>(0, read_list(file, bytes)));
+  const std::vector<char> bytes = list_bytes_of(file);
   // Where there is a list, the group's bits of the mode are its mask.
   const uint16_t group_bits = of(status.stx_mode >> 3);
   AccessList list;
@@ -296,6 +301,11 @@ bool may_be_unmapped(uint32_t owner, int directory) {
 bool File::has_other_readers_than(const File& model) const {
   return (rights_beyond(rights_of(model.checked_descriptor()), rights_of(checked_descriptor())) & ACL_READ) !=
          0;
+}
+
+uint64_t File::access_list_digest() const {
+  const std::vector<char> bytes = list_bytes_of(checked_descriptor());
+  return bytes.empty() ? 0 : checksum(bytes, 0);
 }
 
 bool File::is_private_like(const File& model) const {
