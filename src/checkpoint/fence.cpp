@@ -1,4 +1,5 @@
 #include "checkpoint/fence.h"
+#include "base/trial.h"
 
 #include "base/hooks.h"
 #include "checkpoint/room.h"
