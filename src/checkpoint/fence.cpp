@@ -1,5 +1,4 @@
 #include "checkpoint/fence.h"
-#include "base/trial.h"
 
 #include "base/hooks.h"
 #include "checkpoint/room.h"

@@ -1,5 +1,4 @@
 #include "files/file_checks.h"
-#include "base/trial.h"
 
 #include "base/hooks.h"
 
@@ -41,13 +40,9 @@ void FileChecks::after_flush() const {
 // main file's may have been widened, followed and narrowed again since the last look.
 void FileChecks::check_rights(const FileSet::Statuses& statuses) {
   const auto& [main, log] = statuses;
-  uint64_t rest = 0;
-  if (!trial::on('a')) rest = files_.main().provenance().changed;
-  else {
   const std::array parts = {files_.main().access_list_digest(), files_.side().log().access_list_digest(),
                             log.rights};
-  rest = checksum(bytes_of(parts), 0);
-  }
+  const uint64_t rest = checksum(bytes_of(parts), 0);
   if (main.rights != rights_seen_.get() ||
       (rest != rest_seen_.get() && !files_.side().log().is_private_like(files_.main())))
     files_.side().require_private();

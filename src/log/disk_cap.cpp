@@ -1,5 +1,4 @@
 #include "log/disk_cap.h"
-#include "base/trial.h"
 
 #include <algorithm>
 #include <cstdlib>
@@ -42,7 +41,7 @@ void DiskCap::note(const Flush& flush) {
   }
   const double worn = std::min(static_cast<double>(now - state_.learnt_at.get()) / spacing_lasts, 1.0);
   const auto learnt = static_cast<double>(as_duration(state_.learnt_ns.get()));
-  state_.spacing_ns.set(trial::on('D') ? 0 : static_cast<uint64_t>(learnt * (1 - worn * worn)));
+  state_.spacing_ns.set(static_cast<uint64_t>(learnt * (1 - worn * worn)));
 }
 
 // A *burst* lasts from the end of one stall to the end of the next. A disk that merely has bad moments does not end

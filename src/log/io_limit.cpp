@@ -1,5 +1,4 @@
 #include "log/io_limit.h"
-#include "base/trial.h"
 
 #include "base/hooks.h"
 #include "log/flusher.h"
@@ -18,7 +17,6 @@ constexpr uint64_t wait_max = platform::second;
 // Until some handle has told of its limit, the first one to come may be freer. So one with a limit tells only
 // after it has waited.
 bool IoLimit::gives_way() const noexcept {
-  if (trial::on('I')) return false;
   const IoLimitState& state = region_->flush.io_limit;
   const auto now = static_cast<uint64_t>(platform::now());
   if (const uint64_t looked_at = looked_at_.load(); (looked_at == 0 || now - looked_at >= looking_interval) &&

@@ -1,5 +1,4 @@
 #include "log/segment_filler.h"
-#include "base/trial.h"
 
 #include "base/hooks.h"
 
@@ -102,7 +101,6 @@ std::optional<platform::Nanos> SegmentFiller::step() {
   constexpr uint64_t full_lead = uint64_t{segments_zeroed_ahead} << offset_bits;
   // It grows by the square, so that a quick log's lead settles well above the least for direct zeros. Cached ones slow the
   // filler and the flushes alike, and a lead that had fallen so far would never recover.
-  if (trial::on('d')) return pause_at_full_lead * outlook.lead / full_lead + 1;
   return pause_at_full_lead * outlook.lead / full_lead * outlook.lead / full_lead + 1;
 }
 

@@ -1,5 +1,4 @@
 #include "log/segment_space.h"
-#include "base/trial.h"
 
 #include "base/hooks.h"
 #include "log/twin.h"
@@ -118,11 +117,8 @@ bool SegmentSpace::try_zero(uint32_t segment, uint32_t bytes, std::optional<Dire
   if (!is_disk_tight(region_))
     caught([&] { allocate(segment, begin == 0 ? step_end : region_.header().usable_bytes); }, Errc::no_space);
   const uint32_t end = std::clamp(allocated(segment), needed, step_end);
-  if (directly && trial::on('b')) for (const uint32_t copy : {0, 1}) file_.start_read(segment_offset(segment, segment_bytes_, copy) + begin, end - begin);
-  trial::Span span{0, 2 * (end - begin)};
   if (!directly || !write_zeros_directly(segment, begin, end, *directly))
     write_zeros(keeper, segment, begin, end);
-  if (directly && trial::on('m')) for (const uint32_t copy : {0, 1}) file_.start_read(segment_offset(segment, segment_bytes_, copy) + begin, end - begin);
   reached("segments.filled");
   pool_[segment].zeroed.store(end);
   return true;
