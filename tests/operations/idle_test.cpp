@@ -141,6 +141,20 @@ std::string access_list_of(const std::string& path) {
   return list;
 }
 
+// Another process gave the log the wider list, and the main file has since got its old one back.
+TEST_F(Idle, TheNextCommitFollowsAnAccessListThatWasChangedAndChangedBack) {
+  instrumented::always_choose(nullptr);
+  Database::open(path_).close();
+  if (!let_read(path_, 61'000)) GTEST_SKIP() << "this file system has no access lists";
+  Database database = Database::open(path_);
+  for (uint32_t user = 61'001; user < 61'010; ++user) {
+    ASSERT_TRUE(let_read(log_, user));
+    put_rows(database, "t", {{"after", key_of(user)}});
+    EXPECT_THAT(access_list_of(log_),
+                testing::Not(testing::HasSubstr(std::string(bytes_of(user).data(), 4))));
+  }
+}
+
 TEST_F(Idle, TheNextCommitFollowsAChangeOfAccessList) {
   instrumented::always_choose(nullptr);
   Database::open(path_).close();
