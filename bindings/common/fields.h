@@ -4,6 +4,7 @@
 #include <array>
 #include <string_view>
 
+#include "common/diagnosis_fields.h"
 #include "common/feed_names.h"
 #include "wharf/operations.h"
 
@@ -80,6 +81,12 @@ void for_each_field(const Stats& stats, auto&& visit) {
   visit("confirmed", stats.confirmed);
   visit("lag_commits", stats.lag_commits);
   visit("kept_log_bytes", stats.kept_log_bytes);
+  visit("busy_errors", stats.busy_errors);
+  visit("unknown_outcomes", stats.unknown_outcomes);
+  visit("failed_syncs", stats.failed_syncs);
+  visit("failed_writes", stats.failed_writes);
+  visit("failed_reads", stats.failed_reads);
+  visit("background_errors", stats.background_errors);
 }
 
 void for_each_field(const RoleInfo& info, auto&& visit) {
@@ -93,13 +100,14 @@ void for_each_field(const RoleInfo& info, auto&& visit) {
 }
 
 void for_each_field(const Attachment& attachment, auto&& visit) {
-  visit("process_id", attachment.process_id);
-  visit("program", attachment.program);
+  for_each_field(static_cast<const HandleInfo&>(attachment), visit);
   visit("roles", attachment.roles);
   visit("snapshots", attachment.snapshots);
   visit("oldest_snapshot", attachment.oldest_snapshot);
   visit("oldest_snapshot_age_ns", attachment.oldest_snapshot_age.count());
   visit("retained_bytes", attachment.retained_bytes);
+  visit("commits", attachment.commits);
+  visit("conflicts", attachment.conflicts);
 }
 
 void for_each_field(const Point& point, auto&& visit) {

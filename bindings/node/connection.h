@@ -69,6 +69,7 @@ class Connection {
 void export_database(const Js& js, napi_value exports);
 void export_transactions(const Js& js, napi_value exports);
 void export_records(const Js& js, napi_value exports);
+void export_reports(const Js& js, napi_value exports);
 void export_feed(const Js& js, napi_value exports);
 
 }  // namespace wharf::node

@@ -164,6 +164,7 @@ NAPI_MODULE_INIT() {
     wharf::node::export_database(js, exports);
     wharf::node::export_transactions(js, exports);
     wharf::node::export_records(js, exports);
+    wharf::node::export_reports(js, exports);
     wharf::node::export_feed(js, exports);
     js.must(napi_set_named_property(env, exports, "version", js.string(wharf_version())));
   } catch (const std::exception& error) {

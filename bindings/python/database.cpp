@@ -275,6 +275,9 @@ void add_database_type(PyObject* module) {
                                  "Sleep until this node takes writes. False at the timeout."),
       method<stats>("stats", "The state of the whole database, over all processes."),
       method<attachments>("attachments", "The open handles, over all processes."),
+      method<diagnose_database>(
+          "diagnose", "What commits wait for, which keys conflict, what has failed, and whose doing it is."),
+      method<measure_tables>("table_sizes", "Each table's rows and bytes, from a sample unless `exact`."),
       method<back_up>("backup", "Write one snapshot to a path or a binary file, in full or as an increment."),
       method<check_database>("check", "Verify every page and the whole structure. Damage is reported."),
       method<compact_database>("compact", "Give free space back to the file system."),

@@ -171,6 +171,16 @@ Ref check_database(DatabaseObject& self, const Arguments& arguments) {
   return to_python(waiting(self, [&](Database& database) { return check(database, pace); }));
 }
 
+Ref diagnose_database(DatabaseObject& self) {
+  return to_python(waiting(self, [](Database& database) { return diagnose(database); }));
+}
+
+Ref measure_tables(DatabaseObject& self, const Arguments& arguments) {
+  const auto [exact] = arguments.match({"exact"}, 0);
+  const Counting counting = is_true(exact) ? Counting::exact : Counting::sampled;
+  return to_python(waiting(self, [&](Database& database) { return table_sizes(database, counting); }));
+}
+
 Ref compact_database(DatabaseObject& self, const Arguments& arguments) {
   const auto [snapshot_wait, keep_length, bytes_per_second, progress] =
       arguments.match({"snapshot_wait", "keep_length", "bytes_per_second", "progress"}, 0);

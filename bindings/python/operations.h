@@ -15,6 +15,8 @@ Ref to_tuple(const Change& change);
 Ref back_up(DatabaseObject& self, const Arguments& arguments);
 Ref check_database(DatabaseObject& self, const Arguments& arguments);
 Ref compact_database(DatabaseObject& self, const Arguments& arguments);
+Ref diagnose_database(DatabaseObject& self);
+Ref measure_tables(DatabaseObject& self, const Arguments& arguments);
 Ref await_commit(DatabaseObject& self, const Arguments& arguments);
 Ref await_change(DatabaseObject& self, const Arguments& arguments);
 

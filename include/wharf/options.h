@@ -69,7 +69,8 @@ struct Options {
   // if unknown. Without it, a commit by another fiber of that thread is refused as if the body had made it.
   std::function<uint64_t()> current_fiber;
 
-  // Says whose commits these are, such as "billing 4.2". The feed gives it with each. See limits::label_bytes_max.
+  // Says whose handle this is, such as "billing 4.2". Reports show it, as do the errors of those who time out waiting
+  // for this handle, and the feed gives it with each commit. See limits::label_bytes_max.
   std::string label;
 };
 

@@ -37,16 +37,28 @@ struct RoleInfo {
   std::optional<std::chrono::nanoseconds> primary_silence{};  // on a standby, the time since then
 };
 
-// One open handle.
-struct Attachment {
-  int process_id = 0;  // as that process sees itself, which differs across PID namespaces
+// Who has a handle. The three texts are whatever that process chose, and need not be UTF-8.
+struct HandleInfo {
+  uint32_t number = 0;  // no other handle has it, until all have closed. 0 stands for all onlookers
+  int process_id = 0;   // as that process sees itself, which in a container is often 1
+  int local_process_id =
+      0;  // the caller's id for that process, or 0 if it cannot see it or the handle is not open
   std::string program;
+  std::string host;   // a container has its own name
+  std::string label;  // Options::label
+  bool open = false;
+};
+
+// One open handle.
+struct Attachment : HandleInfo {
   std::vector<std::string> roles;  // any of "committer", "flusher", "checkpointer", "exclusive"
   uint32_t snapshots = 0;          // open snapshots and transactions
   Position oldest_snapshot = 0;
   std::chrono::nanoseconds oldest_snapshot_age{0};
   uint64_t retained_bytes =
-      0;  // of old versions that its oldest snapshot keeps; estimated if another is older
+      0;                 // of old versions that its oldest snapshot keeps; estimated if another is older
+  uint64_t commits = 0;  // this handle's
+  uint64_t conflicts = 0;
 };
 
 // The state of the whole database, over all processes. Counts start when the first opener opens it.
@@ -90,6 +102,14 @@ struct Stats {
   Position confirmed = 0;       // snapshots go no further
   uint64_t lag_commits = 0;     // as in RoleInfo
   uint64_t kept_log_bytes = 0;  // of the log's file, which only standbys need
+
+  // wharf/diagnostics.h gives the last message of each kind, and whose handle met it.
+  uint64_t busy_errors = 0;       // that callers got
+  uint64_t unknown_outcomes = 0;  // the same
+  uint64_t failed_syncs = 0;      // by the disk, whether or not a caller heard of it
+  uint64_t failed_writes = 0;     // the same. A lack of room does not count
+  uint64_t failed_reads = 0;
+  uint64_t background_errors = 0;  // any other, in work that no caller waits for
 };
 
 }  // namespace wharf

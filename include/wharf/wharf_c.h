@@ -181,6 +181,10 @@ void wharf_loader_abandon(wharf_loader* loader); /* accepts NULL */
 wharf_status wharf_checkpoint(wharf_db* db);
 wharf_status wharf_stats(wharf_db* db, wharf_field_visitor visit, void* context);
 wharf_status wharf_attachments(wharf_db* db, wharf_field_visitor visit, void* context);
+/* These two report what wharf/diagnostics.h describes. Each field is named by its path, as in
+ * "conflicts.0.loser.label" or "tables.2.rows", and a list starts with its size, as "tables.length". */
+wharf_status wharf_diagnose(wharf_db* db, wharf_field_visitor visit, void* context);
+wharf_status wharf_table_sizes(wharf_db* db, int exact, wharf_field_visitor visit, void* context);
 
 /* Follows long work. It, and each of its members, may be NULL. Like the other callbacks below,
  * `on_progress` returns WHARF_OK to go on; any other value abandons the work, and is returned. */

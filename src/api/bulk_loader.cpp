@@ -58,7 +58,7 @@ Position BulkLoader::commit() {
   txn::BulkLoad& load = open(state_);
   const std::unique_ptr<State> ending = std::move(state_);
   check_outside_update(*ending->engine);
-  return number_of(load.commit());
+  return number_of(ending->engine->watch([&] { return load.commit(); }));
 }
 
 }  // namespace wharf

@@ -43,7 +43,7 @@ Ticket commit_and_end(const std::shared_ptr<Snapshot::State>& state, txn::Wait w
   const txn::Engine::WorkspacePtr owned = std::move(state->workspace);
   state->end();
   if (workspace.writes().row_count() != 0) check_outside_update(engine);
-  return txn::commit(engine, workspace, wait);
+  return engine.watch([&] { return txn::commit(engine, workspace, wait); });
 }
 
 }  // namespace
@@ -169,7 +169,8 @@ Snapshot Transaction::commit_and_read() {
   state_->close();
   if (writes) check_outside_update(*state_->engine);
   const auto next = std::make_shared<State>(state_->engine, std::move(state_->workspace));
-  next->workspace = txn::commit_and_read(*next->engine, std::move(next->workspace));
+  next->workspace =
+      next->engine->watch([&] { return txn::commit_and_read(*next->engine, std::move(next->workspace)); });
   return Snapshot(next);
 }
 

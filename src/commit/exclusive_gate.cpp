@@ -57,8 +57,12 @@ uint32_t HandleLifeline::hold() {
   return slot_->index();
 }
 
-ExclusiveGate::ExclusiveGate(const Region& region, HandleLifeline& lifeline, uint32_t slot)
-    : region_(region), lifeline_(lifeline), name_(region.incarnation() << 32 | (slot + 1)) {}
+ExclusiveGate::ExclusiveGate(const Region& region, HandleLifeline& lifeline, uint32_t slot,
+                             diag::Stopwatch& stopwatch)
+    : region_(region),
+      lifeline_(lifeline),
+      stopwatch_(stopwatch),
+      name_(region.incarnation() << 32 | (slot + 1)) {}
 
 void ExclusiveGate::acquire(const Deadline& deadline, bool tentatively) {
   if (held_as_ != 0) return;
@@ -173,6 +177,7 @@ bool ExclusiveGate::try_evict(uint64_t holder, bool probes_at_once) {
 }
 
 void ExclusiveGate::check(const Deadline& deadline, uint64_t holder) {
+  stopwatch_.waits_for(slot_of(holder));
   if ((holder & tentative_bit) != 0 && platform::now() < outwaits_tentative_until_ && !deadline.interrupted())
     return;
   try {

@@ -11,6 +11,7 @@
 #pragma once
 
 #include "commit/gate_line.h"
+#include "diag/stopwatch.h"
 #include "platform/lifeline.h"
 #include "shared/deadline.h"
 #include "shared/region.h"
@@ -34,7 +35,7 @@ class HandleLifeline {
 
 class ExclusiveGate {
  public:
-  ExclusiveGate(const Region& region, HandleLifeline& lifeline, uint32_t slot);
+  ExclusiveGate(const Region& region, HandleLifeline& lifeline, uint32_t slot, diag::Stopwatch& stopwatch);
 
   static constexpr platform::Nanos tentative_hold_max = 250 * platform::millisecond;
 
@@ -68,6 +69,7 @@ class ExclusiveGate {
 
   const Region& region_;
   HandleLifeline& lifeline_;
+  diag::Stopwatch& stopwatch_;
   uint64_t name_;         // the low half of our incarnation, and our slot plus one
   uint64_t held_as_ = 0;  // the name, with the lifeline's slot from bit 16
   uint64_t heir_as_ = 0;  // the name, with the doublings of patience that it asks for from bit 16

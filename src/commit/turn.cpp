@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "base/hooks.h"
+#include "shared/holder.h"
 #include "shared/waiting.h"
 
 namespace wharf {
@@ -35,7 +36,7 @@ bool Turn::take_asking(uint32_t doublings, const Deadline& deadline, LogPosition
     if (refused_at == 0) refused_at = now;
     if (poller.is_due(now)) deadline.check_interrupted(region_.path(), what);
     if (now - refused_at >= wait_min && lease_.unchanged_since() > refused_at && deadline.passed())
-      deadline.check(region_.path(), what);
+      deadline.check(region_.path(), what, the_committer(region_));
     return number_of(indexed);
   };
   wait_behind(look, turn_spin_max, platform::yield);

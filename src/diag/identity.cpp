@@ -3,9 +3,7 @@
 #include "base/fail.h"
 
 namespace wharf::diag {
-namespace {
 
-// Messages end up in terminals and logs, so every byte but plain ASCII is written as \xHH.
 std::string as_plain_text(std::string_view text) {
   constexpr std::string_view digits = "0123456789abcdef";
   std::string plain;
@@ -18,8 +16,6 @@ std::string as_plain_text(std::string_view text) {
   }
   return plain;
 }
-
-}  // namespace
 
 std::string describe(const Identity& identity) {
   const std::string_view label = identity.label.view();

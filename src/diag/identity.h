@@ -10,10 +10,14 @@ struct Identity {
   uint64_t incarnation = 0;
   uint32_t process_id = 0;         // as that process sees itself
   uint32_t process_namespace = 0;  // in which that id has a meaning; 0 if unknown
+  int64_t clock_offset = 0;        // see platform::clock_offset
   Text<34> program;
   Text<64> host;
   Text<limits::label_bytes_max> label;
 };
+
+// Messages end up in terminals and logs, so this writes every byte but plain ASCII as \xHH.
+std::string as_plain_text(std::string_view text);
 
 // Such as: process 1 (python3) on host "4f1c09a2", labelled "billing 4.2"
 std::string describe(const Identity& identity);

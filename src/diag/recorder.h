@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "base/error_log.h"
+#include "diag/activity.h"
 
 namespace wharf::diag {
 
@@ -11,6 +12,15 @@ struct Identity;
 struct State;
 
 uint64_t state_bytes();
+
+// Commits whose caller did not wait for them to be durable.
+struct DeferredWait {
+  uint64_t position;
+  Nanos deferred_at;
+  uint64_t commits;
+  uint32_t slot;
+  PhaseTimes times;  // until then
+};
 
 // Thread-safe.
 class Recorder final : public ErrorLog {
@@ -35,6 +45,13 @@ class Recorder final : public ErrorLog {
   ~Recorder();
 
   void record(const char* name, std::string_view message) const noexcept override;
+  // For an error that a caller gets. It is recorded only if an operator might have to act on it.
+  void record_for_caller(const Error& error) const noexcept;
+
+  HostTime host_time(Nanos now) const { return now - clock_offset_; }
+  // Each returns this handle's total.
+  uint64_t count_commits(uint32_t commits) const { return commits_.add_and_get(commits); }
+  uint64_t count_conflict() const { return conflicts_.add_and_get(1); }
 
   // The rest needs a Tie.
   State& state() const { return *state_; }
@@ -42,12 +59,22 @@ class Recorder final : public ErrorLog {
   void sign_slot(uint32_t slot) const;  // for its new owner
   // Names a slot's owner for a message. The next owner may be named instead, if the slot has just changed hands.
   std::string describe_owner(uint32_t slot) const;
+  // The slot that this one is waiting for, through any others that wait too. It is this one if that does not wait.
+  uint32_t head_of_line(uint32_t slot) const;
+
+  // A deferred commit's wait enters the histogram once the handle's background thread finds it durable.
+  void defer(const DeferredWait& wait) const noexcept;
+  void settle_deferred(uint64_t durable) const noexcept;
+  void note_durable_on_node(uint64_t position) const noexcept;  // see FlushTimes
 
  private:
   struct Private;
 
   State* state_ = nullptr;
+  Nanos clock_offset_ = platform::clock_offset();
   std::unique_ptr<Private> own_;
+  mutable Counter commits_{};
+  mutable Counter conflicts_{};
 };
 
 // A part of a message, which costs nothing unless the message is made.

@@ -164,7 +164,7 @@ bool SegmentSpace::trim(Slot& slot, uint32_t segment, Generation free_below) con
   block.allocated.raise(after_loss(block.allocated.load()));
   reached("pool.before_trim");
   const uint64_t offset = segment_offset(segment, segment_bytes_);
-  return offset >= file_.status().size || region_.errors().attempt("disk.give_back", [&] {
+  return offset >= file_.status().size || region_.errors().attempt("log.give_back", [&] {
     file_.discard(offset, segment_stride(segment_bytes_));
   });
 }

@@ -16,6 +16,7 @@
 #include "api/state.h"
 #include "base/hooks.h"
 #include "base/scope_exit.h"
+#include "diag/conflicts.h"
 #include "files/pending_file.h"
 #include "ops/brief_snapshot.h"
 #include "ops/fork_guard.h"
@@ -70,6 +71,7 @@ class Compaction {
     report_.file_bytes_before = pager_.files().main_reader().status().size;
     spare_open_snapshots();
     is_standby_ ? clear_unused_pages() : clear_all_pages();
+    diag::forget_keys(pager_.diag());
 
     meter_.begin("packing", 0);
     packer_.lower_room();
@@ -130,7 +132,7 @@ class Compaction {
       lane_->unpin();
       const PageId first = whole_groups(count);
       free.push_back({count, first - count});
-      await("an older snapshot to end", [&] { return !pager_.has_snapshot_before(counted_at_); });
+      await_snapshots_before(counted_at_);
       const PageId end = whole_groups(region()->checkpoint.room.pages_wanted.load());
       const PageId cleared_before = cleared_below;
       try {
@@ -348,7 +350,16 @@ class Compaction {
   }
 
   void await(const char* what, const std::function<bool()>& is_over) {
-    if (comes_true(what, is_over)) return;
+    if (!comes_true(what, is_over)) give_up_on(what);
+  }
+
+  void await_snapshots_before(LogPosition position) {
+    const char* const what = "an older snapshot to end";
+    if (comes_true(what, [&] { return !pager_.has_snapshot_before(position); })) return;
+    give_up_on(concat(what, ", in ", pager_.describe_oldest_reader()));
+  }
+
+  [[noreturn]] void give_up_on(std::string_view what) const {
     fail(Errc::busy, pager_.path(), "timed out waiting for ", what,
          ", so no space was given back; compact again later, or allow a longer wait");
   }
@@ -360,13 +371,13 @@ class Compaction {
     meter_.begin("waiting for older snapshots", 0);
     if (is_standby_) {
       const LogPosition now = pager_.confirmed();
-      return await("an older snapshot to end", [&] { return !pager_.has_snapshot_before(now + 1); });
+      return await_snapshots_before(now + 1);
     }
     Committer& committer = lane_->committer();
     const LogPosition marked_at =
         txn::Chunker(pager_).commit(*lane_, [&](txn::Chunk&) { committer.draft().add_commit(); });
     engine_.await_read_durable(*lane_, marked_at);  // after which no snapshot starts before that
-    await("an older snapshot to end", [&] { return !pager_.has_snapshot_before(marked_at); });
+    await_snapshots_before(marked_at);
   }
 
   void await_late_writers() {
@@ -378,7 +389,7 @@ class Compaction {
     const LogPosition cleared_at = lane_->pin(Start::settled);
     lane_->unpin();
     pager_.checkpoint(pager_.deadline());  // after which no snapshot starts before that
-    await("an older snapshot to end", [&] { return !pager_.has_snapshot_before(cleared_at); });
+    await_snapshots_before(cleared_at);
   }
 
   // Pages above the page count are never looked at again, so only those that were dropped may go there.

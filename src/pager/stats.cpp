@@ -2,7 +2,8 @@
 #include <map>
 
 #include "commit/exclusive_gate.h"
-#include "diag/state.h"
+#include "diag/report.h"
+#include "diag/troubles.h"
 #include "pager/pager.h"
 #include "pager/standby.h"
 
@@ -36,6 +37,71 @@ void share_out_retained(const Log& log, std::vector<Attachment>& attachments) {
     attachment.retained_bytes =
         static_cast<uint64_t>(kept * (static_cast<double>(age(attachment)) / static_cast<double>(oldest)));
   }
+}
+
+diag::Report report_on(const Region& region) {
+  return {region.diag(), std::bind_front(&Region::alive, &region)};
+}
+
+std::vector<Attachment> list_handles(const Pager& pager, diag::Report& report) {
+  const Region& region = pager.log().region();
+  const std::array<std::pair<std::optional<uint32_t>, const char*>, 4> roles = {{
+      {Lease::holder(region->commit.turn), "committer"},
+      {Lease::holder(region->flush.turn), "flusher"},
+      {Lease::holder(region->checkpoint.turn), "checkpointer"},
+      {ExclusiveGate::holder(region), "exclusive"},
+  }};
+  std::map<Incarnation, std::pair<Attachment, diag::Identity>> by_owner;
+  for (uint32_t index = 0, count = region.slot_count(); index < count; ++index) {
+    const Incarnation owner = region->slots[index].owner.load();
+    auto& [attachment, identity] = by_owner[owner];
+    identity.incarnation = owner;
+    if (const std::optional<diag::Identity> signed_as = report.owner_of(index, owner)) {
+      identity = *signed_as;
+      report.count_commits(index, attachment);
+    }
+    for (const auto& [holder, role] : roles) {
+      if (holder == index) attachment.roles.emplace_back(role);
+    }
+  }
+  Attachment onlookers;
+  onlookers.open = true;
+  onlookers.roles = {"onlookers"};
+  for (OpenSnapshot snapshot : find_snapshots(region, pager.files().main_reader())) {
+    if (!snapshot.slot) {
+      add_snapshot(snapshot, onlookers);
+      continue;
+    }
+    const auto owner = by_owner.find(region->slots[*snapshot.slot].owner.load());
+    if (owner == by_owner.end()) continue;
+    auto& [attachment, identity] = owner->second;
+    snapshot.age += identity.clock_offset - region.diag().identity().clock_offset;
+    add_snapshot(snapshot, attachment);
+  }
+  std::vector<Attachment> attachments;
+  for (auto& [owner, found] : by_owner) {
+    static_cast<HandleInfo&>(found.first) = report.info_of(found.second);
+    if (found.first.open) attachments.push_back(std::move(found.first));
+  }
+  if (pager.log().is_followed()) attachments.front().roles = {"onlooker"};
+  if (onlookers.snapshots != 0) attachments.push_back(std::move(onlookers));
+  share_out_retained(pager.log(), attachments);
+  return attachments;
+}
+
+std::vector<OpenTransaction> list_transactions(const Pager& pager, diag::Report& report) {
+  const Region& region = pager.log().region();
+  const diag::Report::Surroundings around{.durable = number_of(pager.durable()),
+                                          .confirmed = number_of(pager.confirmed()),
+                                          .flusher = Lease::holder(region->flush.turn),
+                                          .checkpointer = Lease::holder(region->checkpoint.turn)};
+  std::vector<OpenTransaction> transactions;
+  for (uint32_t index = 0, count = region.slot_count(); index < count; ++index) {
+    if (auto found = report.transaction_in(index, region->slots[index].owner.load(), around))
+      transactions.push_back(std::move(*found));
+  }
+  std::ranges::sort(transactions, std::greater(), &OpenTransaction::age);
+  return transactions;
 }
 
 }  // namespace
@@ -81,47 +147,31 @@ Stats Pager::stats() const {
   stats.main_file_bytes = files().main().status().size;
   stats.log_file_bytes = log.file().status().size;
   stats.retained_bytes = region->checkpoint.sweep.kept_bytes.get();
+  report_on(region).count_errors(stats);
   return stats;
 }
 
 std::vector<Attachment> Pager::attachments() const {
-  const Region& region = session_.region();
-  const std::array<std::pair<std::optional<uint32_t>, const char*>, 4> roles = {{
-      {Lease::holder(region->commit.turn), "committer"},
-      {Lease::holder(region->flush.turn), "flusher"},
-      {Lease::holder(region->checkpoint.turn), "checkpointer"},
-      {ExclusiveGate::holder(region), "exclusive"},
-  }};
-  std::map<Incarnation, Attachment> by_owner;
-  for (uint32_t index = 0, count = region.slot_count(); index < count; ++index) {
-    const Slot& slot = region->slots[index];
-    Attachment& attachment = by_owner[slot.owner.load()];
-    attachment.process_id = static_cast<int>(slot.process_id.get());
-    if (const auto owner = region.diag().state().slots[index].identity.load())
-      attachment.program = owner->program.view();
-    for (const auto& [holder, role] : roles) {
-      if (holder == index) attachment.roles.emplace_back(role);
-    }
-  }
-  Attachment onlookers;
-  onlookers.roles = {"onlookers"};
-  for (const OpenSnapshot& snapshot : find_snapshots(region, files().main_reader())) {
-    if (!snapshot.slot) {
-      add_snapshot(snapshot, onlookers);
-      continue;
-    }
-    const auto owner = by_owner.find(region->slots[*snapshot.slot].owner.load());
-    if (owner != by_owner.end()) add_snapshot(snapshot, owner->second);
-  }
-  std::vector<Attachment> attachments;
-  for (auto& [owner, attachment] : by_owner) {
-    if (!region.alive(owner)) continue;
-    attachments.push_back(std::move(attachment));
-  }
-  if (log().is_followed()) attachments.front().roles = {"onlooker"};
-  if (onlookers.snapshots != 0) attachments.push_back(std::move(onlookers));
-  share_out_retained(log(), attachments);
-  return attachments;
+  diag::Report report = report_on(region());
+  return list_handles(*this, report);
+}
+
+std::string Pager::describe_oldest_reader() const {
+  const std::vector<OpenSnapshot> found = find_snapshots(region(), files().main_reader());
+  if (found.empty()) return "an unknown process";
+  const std::optional<uint32_t> slot = std::ranges::min(found, {}, &OpenSnapshot::position).slot;
+  return slot ? diag().describe_owner(*slot) : "a reader with no write access";
+}
+
+Diagnosis Pager::diagnose() const {
+  diag::Report report = report_on(region());
+  Diagnosis diagnosis = report.history();
+  diagnosis.transactions = list_transactions(*this, report);
+  diagnosis.handles = list_handles(*this, report);
+  std::ranges::stable_sort(diagnosis.handles, std::greater(), &Attachment::oldest_snapshot_age);
+  diagnosis.own_handle = static_cast<uint32_t>(incarnation());
+  diagnosis.troubles = diag::find_troubles(diagnosis, number_of(ordered()));
+  return diagnosis;
 }
 
 }  // namespace wharf

@@ -115,6 +115,9 @@ class Counter {
   uint64_t get() const { return value_.load(std::memory_order_relaxed); }
   void set(uint64_t value) { value_.store(value, std::memory_order_relaxed); }
   void add(uint64_t amount = 1) { value_.fetch_add(amount, std::memory_order_relaxed); }
+  uint64_t add_and_get(uint64_t amount) {
+    return value_.fetch_add(amount, std::memory_order_relaxed) + amount;
+  }
   bool compare_exchange(uint64_t expected, uint64_t desired) {
     return get() == expected && value_.compare_exchange_strong(expected, desired, std::memory_order_relaxed);
   }

@@ -7,6 +7,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "platform/atomic.h"
 
@@ -20,6 +21,7 @@ inline constexpr Nanos second = 1000 * millisecond;
 // Monotonic. Processes in different time namespaces disagree on it, so readings are compared
 // between processes only for statistics and hints.
 Nanos now();
+Nanos clock_offset();            // by which this time namespace is ahead of the host; 0 if unknown
 void sleep_for(Nanos duration);  // a signal may cut it short
 void spin_once();                // one turn of a busy wait
 void yield();
@@ -63,6 +65,13 @@ uint32_t thread_number();  // a process's threads get 0, 1, 2 and so on, as each
 int parent_process_id();   // it changes when the parent ends
 std::string program_name();
 std::string host_name();  // empty if unknown. A container has its own
+
+struct ForeignProcess {
+  uint32_t process_namespace;
+  int id;        // there
+  int local_id;  // here
+};
+std::vector<ForeignProcess> foreign_processes();  // those of other PID namespaces that this one may inspect
 
 // Changes in the child of a fork, and only there.
 uint64_t fork_count();

@@ -50,6 +50,7 @@ inline void tell_node_of_flush(const Region& region) noexcept {
 }
 inline void tell_node_of_durable(const Region& region) noexcept {
   if (!is_node(region)) return;
+  region.diag().note_durable_on_node(number_of(region->flush.durable.load()));
   announce_confirmed(region);
   Bell(region->node.relay_bell).ring();
 }

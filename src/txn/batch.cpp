@@ -49,6 +49,7 @@ class Batch final : public PendingCommit {
     workspace_.begin(Mode::writing, Start::ordered);
     rank_.began_at = workspace_.position();
     workspace_.lane().unpin();
+    workspace_.stopwatch().enter(diag::Phase::ordering);
     tickets.reserve(std::bit_ceil(tickets.size() + size_));
     std::optional<LogPosition> position;
     try {
@@ -68,6 +69,7 @@ class Batch final : public PendingCommit {
       tickets.push_back({number_of(point == seen ? workspace_.position() : last.position), token_of(point)});
     }
     last.token = token_of(point);
+    last.commits = point.number - seen.number;
     if (size_ > 1 || !thrown) engine_.pager().outcomes().see_through(tickets.back());  // a wait may fail
     complete(engine_, workspace_, last, thrown ? Wait::until_durable : Wait::deferred, deadline_);
     if (thrown) std::rethrow_exception(thrown);
@@ -153,6 +155,7 @@ class Batch final : public PendingCommit {
     Run& run = runs_[building_] = {};
     events_[building_].forget();
     workspace_.begin_member(building_);
+    workspace_.stopwatch().enter(diag::Phase::body, began);
     try {
       run.writes = body_(first_ + building_) && workspace_.writes().row_count() != 0;
     } catch (...) {
@@ -164,6 +167,7 @@ class Batch final : public PendingCommit {
     committer().turn().renew();
     const Nanos took = platform::now() - began;
     deadline_.discount(took);
+    workspace_.stopwatch().enter(diag::Phase::ordering, began + took);
     const bool plain = is_plain(workspace_.writes(), workspace_.reads());
     if (plain) note_leaves(run, draft);
     const bool slow = is_rerun && took > slow_rerun && ++slow_reruns_ > slow_reruns_max;

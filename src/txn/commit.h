@@ -16,6 +16,7 @@ struct Ordered {
   uint64_t token = 0;      // for a ticket
   bool wrote = false;      // if not, the position is the snapshot's
   uint64_t work_left = 0;  // a layer set to drain, or trees to free, as Cleanup::finish_own takes it; or 0
+  uint32_t commits = wrote ? 1 : 0;  // a batch has more
 };
 
 enum class Wait { until_durable, deferred };

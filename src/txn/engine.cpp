@@ -4,6 +4,7 @@
 #include "commit/quorum_wait.h"
 #include "pager/standby.h"
 #include "shared/confirmed.h"
+#include "shared/holder.h"
 #include "txn/disclosure.h"
 
 namespace wharf::txn {
@@ -42,6 +43,7 @@ Engine::~Engine() {
 }
 
 void Engine::ReturnWorkspace::operator()(Workspace* workspace) const noexcept {
+  workspace->stopwatch().stop();
   workspace->end();
   const Lane& lane = workspace->lane();
   if (!lane.has_large_buffer() && engine->idle_.try_seat(workspace, lane.slot())) return;
@@ -121,10 +123,14 @@ Engine::WorkspacePtr Engine::begin_exclusive(const ExclusiveOptions& options) {
   const Deadline usual = pager_.deadline();
   Deadline deadline = options.timeout ? usual.for_step(options.timeout->count()) : usual;
   if (options.more_time) deadline.extend_by(options.more_time);
+  diag::Stopwatch& stopwatch = result->stopwatch();
+  stopwatch.begin_attempt(platform::now());
+  stopwatch.enter(diag::Phase::exclusive);
   // It may write any key, and cannot give way later: nobody else can commit until it ends.
-  claims().await_elders(nullptr, {.began_at = pager_.ordered()}, deadline);
+  claims().await_elders(nullptr, {.began_at = pager_.ordered()}, deadline, stopwatch);
   result->lane().committer().begin_exclusive(deadline, options.tentative);
   result->begin(Mode::exclusive, Start::ordered);
+  stopwatch.note_exclusive();
   if (!options.tentative) Disclosure(pager_.log().region()).withdraw();
   if (options.sees == Sees::durable ||
       (options.sees == Sees::ordered_for_all && (options.tentative || !try_disclose(*result))))
@@ -153,7 +159,8 @@ void Engine::await_read_durable(Lane& lane, LogPosition position, const Deadline
     fail_not_primary(pager_.path());
   } catch (const Error& error) {
     if (error.code() != Errc::outcome_unknown) throw;
-    deadline.check(pager_.path(), "the commits that this transaction must see to become durable");
+    deadline.check(pager_.path(), "the commits that this transaction must see to become durable",
+                   the_flusher(pager_.log().region()));
     fail(dynamic_cast<const DoubtOnFullDisk*>(&error) != nullptr ? Errc::no_space : Errc::io, pager_.path(),
          "this transaction committed nothing, and the commits that it must see could not be made durable: ",
          error.what());

@@ -56,6 +56,17 @@ class Engine {
   }  // the same for every handle on the database
   bool inherited() const { return platform::fork_count() != fork_count_; }
 
+  // Runs one call of the public interface, and has its failure counted.
+  template <class Call>
+  decltype(auto) watch(const Call& call) const {
+    try {
+      return call();
+    } catch (const Error& error) {
+      pager_.diag().record_for_caller(error);
+      throw;
+    }
+  }
+
  private:
   WorkspacePtr idle_workspace();
   WorkspacePtr begin(Mode mode, Start start);

@@ -132,6 +132,7 @@ class ReadSet {
   void clear() {
     constexpr size_t kept_reads = 256;
     keys.clear();
+    lost_on.reset();
     if (keys.capacity() > kept_reads) keys.shrink_to_fit();
     by_leaf.reset();
     courses.clear();
@@ -146,6 +147,7 @@ class ReadSet {
 
   std::vector<Read> keys;
   std::pmr::set<Course> courses{arena_.memory()};         // only for claims
+  std::optional<uint32_t> lost_on;                        // the read that validation found changed
   std::optional<LeafIndex> by_leaf;                       // of `keys`
   std::pmr::map<uint64_t, bool> tables{arena_.memory()};  // to whether it existed
   std::pmr::map<Bytes, uint64_t> names{arena_.memory()};  // to the table found, or to 0

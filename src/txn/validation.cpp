@@ -61,7 +61,10 @@ Verdict Validation::check(ReadSet& reads, uint32_t index) {
   Read* const notes = adopt ? &again : nullptr;
   if (read.is_point() ? !same_row(before, after, read.table, read.begin, notes)
                       : !same_rows(before, after, read.table, read.range(), notes)) {
-    if (!read.is_made_up_for()) return Verdict::conflict;
+    if (!read.is_made_up_for()) {
+      reads.lost_on = index;
+      return Verdict::conflict;
+    }
     changed_counters.push_back(index);
   }
   if (adopt && again.leaves != read.leaves) {

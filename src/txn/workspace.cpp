@@ -39,7 +39,7 @@ void Workspace::begin(Mode mode, Start start) {
   forget();
   mode_ = mode;
   lane_->set_only_reads(mode == Mode::reading);
-  if (mode != Mode::reading) began_at_ = platform::now();
+  if (mode != Mode::reading) stopwatch().begin_attempt(began_at_ = platform::now());
   position_ = lane_->pin(start);
   catalog_->refresh(*lane_);
   if (catalog_->has_feed())
@@ -308,6 +308,7 @@ bool Workspace::advance(std::vector<size_t>& changed_counters, CatchUp& catch_up
                         .changed_counters = changed_counters,
                         .on_progress = [&] { catch_up.pace(later); }};
   if (validation.run(reads_) != Verdict::holds) return false;
+  if (second) second->committer().stopwatch().take_over(stopwatch());
   if (second) lane_.swap(second);
   catalog_.swap(later_catalog_);
   position_ = position;

@@ -72,6 +72,7 @@ class Workspace {
 
   Pager& pager() const { return pager_; }
   Lane& lane() const { return *lane_; }  // a different one after `advance`
+  diag::Stopwatch& stopwatch() const { return lane_->committer().stopwatch(); }
   View view() const { return {*lane_, *catalog_}; }
   Mode mode() const { return mode_; }
   LogPosition position() const { return position_; }

@@ -287,3 +287,20 @@ testOnDatabase(
     assert.ok(Number(db.get(table, 'n')) >= Math.max(50, ...told.split(' ').map(Number)));
   },
 );
+
+testOnDatabase('reports name a conflict, count commits and measure tables', async ({ db, table }) => {
+  const loser = db.begin();
+  loser.put(table, 'other', loser.get(table, 'hot') ?? '');
+  await db.put(table, 'hot', '1');
+  await assert.rejects(loser.commit(), { code: 'WHARF_CONFLICT' });
+
+  const { conflicts, handles, holdUps } = await db.diagnose();
+  const [{ table: name, key, isRange, recentConflicts, loser: handle }] = conflicts;
+  assert.deepEqual([name, key, isRange, recentConflicts], ['t', Buffer.from('hot'), false, 1]);
+  assert.deepEqual([handle.label, handles[0].processId, holdUps], ['tests', process.pid, []]);
+  const { commits, durable } = await db.stats();
+  assert.deepEqual([commits, typeof durable], [2, 'bigint']);
+  assert.deepEqual(await db.tableSizes({ exact: true }), [
+    { name: 't', rows: 1, bytes: 4096, exact: true, damaged: false },
+  ]);
+});

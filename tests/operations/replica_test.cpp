@@ -11,6 +11,7 @@
 #include "replica/copy_receiver.h"
 #include "replica/copy_sender.h"
 #include "tree/page_use.h"
+#include "wharf/diagnostics.h"
 #include "wharf/feed.h"
 
 namespace wharf::test {
@@ -382,6 +383,18 @@ TEST_F(Nodes, AWriterWaitsForTheQuorumAndNeverFallsBack) {
   EXPECT_THAT(flood, FailsWith(Errc::busy, "majority"));
   EXPECT_THAT([&] { impatient.close(); }, FailsWith(Errc::outcome_unknown, "deferred"));
   a().confirm_all();
+}
+
+TEST_F(Nodes, AWaitForTheQuorumIsNotBlamedOnTheDisk) {
+  start_quorum();
+  auto writer = std::async([&] { put_rows(a().db, "t", {{"key", "1"}}); });
+  EXPECT_TRUE(eventually(
+      [&] { return std::ranges::count(diagnose(a().db).troubles, "slow_quorum", &Trouble::cause) != 0; }));
+  a().confirm_all();
+  writer.get();
+  const CommitWaits::Share share = diagnose(a().db).waits.phases.back();
+  EXPECT_EQ(share.phase, "quorum");
+  EXPECT_GE(share.time, 1s);
 }
 
 TEST_F(Nodes, ADeposedPrimaryGoesBackWithItsWorkersAttached) {

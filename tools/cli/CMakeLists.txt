@@ -13,7 +13,7 @@ target_link_libraries(wharf_dump_formats PUBLIC fmt::fmt-header-only nlohmann_js
 add_library(wharf_terminal STATIC terminal.cpp)
 target_link_libraries(wharf_terminal PUBLIC wharf_dump_formats)
 
-file(GLOB command_sources CONFIGURE_DEPENDS *.cpp)
+file(GLOB command_sources CONFIGURE_DEPENDS *.cpp status/*.cpp)
 list(FILTER command_sources EXCLUDE REGEX "/(test_[^/]*|terminal.cpp)$")
 add_executable(wharf-command ${command_sources})
 set_target_properties(wharf-command PROPERTIES OUTPUT_NAME wharf)

@@ -582,7 +582,7 @@ test_peers() {
 
 test_status() {
   wharf put db t watched 0
-  "$command_path" watch db t watched --limit 1 >changes 2>started &
+  WHARF_LABEL=$'a"\\\n\e[2J\xff' "$command_path" watch db t watched --limit 1 >changes 2>started &
   local watcher=$!
   until_file_has started watching
   wharf put db t neighbour 1
@@ -590,6 +590,12 @@ test_status() {
   exits 0 'wharf_commits_total 1' wharf stat db --prometheus
   exits 0 "$watcher  wharf" wharf stat db
   exits 0 "$watcher  wharf" wharf top db --interval 0.01 --limit 2
+  exits 0 'a"\\\0a\1b[2J\ff' wharf stat db
+  exits 0 '"label": "a\"\\\\\\0a\\1b[2J\\ff"' wharf stat db --json
+  exits 0 'label="a\"\\\\\\0a\\1b[2J\\ff"' wharf stat db --prometheus
+  exits 0 'wharf_commit_duration_seconds_bucket{le="+Inf"} 1' wharf stat db --prometheus
+  exits 0 'wharf_table_rows{table="t"} 2' wharf stat db --prometheus --tables
+  exits 0 '2  4.0 KiB  t' wharf stat db --tables --exact
   wharf backup db backup
   exits 4 'in use' wharf restore db backup --replace
   wharf put db t watched 2

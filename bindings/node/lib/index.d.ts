@@ -36,6 +36,9 @@ export interface Options {
   cachePages?: number;
 }
 
+import type { Diagnosis, Stats, TableSize } from './reports';
+export type * from './reports';
+
 export const version: string;
 
 /** Opens a database, recovering it if need be. */
@@ -100,6 +103,12 @@ export interface Database extends AsyncDisposable {
   ): Promise<Change>;
   /** The feed's commits after that point, for ever. */
   feed(after: Point, options?: Abortable): AsyncGenerator<FeedCommit, never>;
+
+  stats(): Promise<Stats>;
+  /** What commits wait for, which keys conflict, what has failed, and whose doing it is. */
+  diagnose(): Promise<Diagnosis>;
+  /** Large tables are estimated from a sample, unless `exact` is set. */
+  tableSizes(options?: { exact?: boolean }): Promise<TableSize[]>;
 
   /** Finishes the commits that have been called, ends waits with WHARF_INTERRUPTED, and closes every snapshot. */
   close(): Promise<void>;

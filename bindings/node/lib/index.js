@@ -6,6 +6,7 @@ const { Connection, native } = require('./connection');
 const { follow } = require('./feed');
 const { boundsOf, checkNames, keyAfter } = require('./ranges');
 const { Records } = require('./records');
+const { reportOf } = require('./reports');
 const { OpenTransaction, Snapshot, Transaction, View } = require('./transactions');
 
 const switches = [
@@ -146,6 +147,19 @@ class Database {
   feed(after, options = {}) {
     checkNames(options, ['signal']);
     return follow(this.#connection, after, options.signal);
+  }
+
+  async stats() {
+    return reportOf(await this.#connection.inBackground(native.stats));
+  }
+
+  async diagnose() {
+    return reportOf(await this.#connection.inBackground(native.diagnose));
+  }
+
+  async tableSizes(options = {}) {
+    checkNames(options, ['exact']);
+    return reportOf(await this.#connection.inBackground(native.tableSizes, options.exact)).tables;
   }
 
   close() {

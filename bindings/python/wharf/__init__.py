@@ -40,7 +40,7 @@ def open(
 
     `timeout` is the longest that any one call waits, in seconds; None is no limit. `sizes` are any of
     log_bytes_max, retained_bytes_max, cache_pages, checkpoint_bytes, index_buckets, page_bytes and
-    segment_bytes. The feed gives `label` with each of this handle's commits.
+    segment_bytes. `label` names this handle in reports, in others' errors and in the feed.
     """
     if timeout is not None and not timeout >= 0:
         raise ValueError(f"timeout must be 0 or more seconds, or None, not {timeout!r}")

@@ -181,6 +181,7 @@ void Cleanup::help(Lane& lane, const Deadline& call, platform::Nanos transaction
   bool worked = false;
   next_look_at_.set(now + busy_look_interval);
   if (!others_at_work) {
+    const diag::InPhase phase(lane.committer().stopwatch(), diag::Phase::large);
     pager_.errors().attempt("cleanup.finish", [&] {
       Chunker chunker(pager_, call, help_patience);
       const Deadline share(std::min({now - transaction_began_at, help_time_max, call.left() / 2}));

@@ -20,11 +20,10 @@ bool is_ready(uint32_t state) {
   return state % 2 == 1;
 }
 
-std::string process_of(const Region& region, Incarnation owner) {
-  for (uint32_t slot = 0; slot < region.slot_count(); ++slot) {
-    if (region->slots[slot].owner.load() == owner) return ", in " + region.diag().describe_owner(slot);
-  }
-  return "";
+std::string describe_line(const diag::Recorder& recorder, uint32_t slot) {
+  const uint32_t head = recorder.head_of_line(slot);
+  return recorder.describe_owner(slot) +
+         (head == slot ? "" : ", which waits for " + recorder.describe_owner(head));
 }
 
 // A sighting is the date in milliseconds, which wraps after 17 minutes, and below that the low bits of the state.
@@ -45,7 +44,8 @@ struct Claims::Shared {
     // When a waiter that would not outlast the claim first saw it. A stale or lost one ends a claim early or late.
     platform::Atomic<uint32_t> sighted;
     // Set by waiters, and cleared by whoever ends the claim. A lost wake-up costs one liveness_interval.
-    platform::Counter has_waiters;
+    std::atomic<uint32_t> has_waiters;
+    std::atomic<uint32_t> slot;  // the holder's, for reports
     // These four and the keys are the holder's to write. Others may read a mix of two claims.
     platform::Counter began_at;
     platform::Counter duration;
@@ -116,8 +116,9 @@ std::optional<uint32_t> Claims::take_seat(bool large) {
   }
 }
 
-std::optional<Claims::Held> Claims::claim(const ReadSet& reads, Breadth breadth, LogPosition began_at,
-                                          platform::Nanos duration, std::optional<Held> earlier) {
+std::optional<Claims::Held> Claims::claim(uint32_t slot, const ReadSet& reads, Breadth breadth,
+                                          LogPosition began_at, platform::Nanos duration,
+                                          std::optional<Held> earlier) {
   ClaimedKeys keys(reads, breadth);
   // The earlier claim stops counting first, so that nobody gives way to a mix of its keys and the new ones.
   const bool reuses = earlier && holds(*earlier) &&
@@ -136,6 +137,7 @@ std::optional<Claims::Held> Claims::claim(const ReadSet& reads, Breadth breadth,
   seat.began_at.set(number_of(began_at));
   seat.duration.set(duration);
   seat.owner.set(pager_.incarnation());
+  seat.slot.store(slot, std::memory_order_relaxed);
   seat.thread.set(platform::thread_tag());
   const uint32_t state = (seat.state.load() + 1) | 1;
   seat.state.store(state);
@@ -159,8 +161,8 @@ std::optional<Claims::Held> Claims::renew(Held claim) {
 void Claims::release(Held claim) {
   Shared::Seat& seat = shared_.seats[claim.seat];
   if (!seat.state.compare_exchange(claim.state, (claim.state | 1) + 1)) return;
-  const bool has_waiters = seat.has_waiters.get() != 0;
-  seat.has_waiters.set(0);
+  const bool has_waiters = seat.has_waiters.load(std::memory_order_relaxed) != 0;
+  seat.has_waiters.store(0, std::memory_order_relaxed);
   for (uint64_t taken = shared_.taken.load();
        !shared_.taken.compare_exchange(taken, taken & ~(uint64_t{1} << claim.seat));) {
     taken = shared_.taken.load();
@@ -221,8 +223,10 @@ void Claims::share_sighting(Held claim, platform::Nanos now) {
   sightings_[claim.seat].backdate(now - (milliseconds - 1) * platform::millisecond);
 }
 
-void Claims::await_end(Held claim, const Deadline& deadline) {
+void Claims::await_end(Held claim, const Deadline& deadline, diag::Stopwatch& stopwatch) {
   Shared::Seat& seat = shared_.seats[claim.seat];
+  const uint32_t holder = seat.slot.load(std::memory_order_relaxed) % limits::slots_max;
+  const diag::InPhase phase(stopwatch, diag::Phase::priority);
   const platform::Nanos began = platform::now();
   if (deadline.left() < time_left(claim, began)) share_sighting(claim, began);
   for (platform::Nanos now = began; holds(claim); now = platform::now()) {
@@ -235,18 +239,20 @@ void Claims::await_end(Held claim, const Deadline& deadline) {
     }
     const char* const what = "a transaction that has priority on the same keys";
     deadline.check_interrupted(pager_.path(), what);
-    if (gives_up) deadline.check(pager_.path(), what, process_of(pager_.log().region(), seat.owner.get()));
-    seat.has_waiters.set(1);
+    if (gives_up) deadline.check(pager_.path(), what, ", in ", describe_line(pager_.diag(), holder));
+    stopwatch.waits_for(holder);
+    seat.has_waiters.store(1, std::memory_order_relaxed);
     platform::futex_wait(seat.state, claim.state, deadline.nap(std::min(left, liveness_interval)));
   }
 }
 
-bool Claims::await_elders(const WriteSet* writes, Rank rank, const Deadline& deadline, Cleared& cleared) {
+bool Claims::await_elders(const WriteSet* writes, Rank rank, const Deadline& deadline,
+                          diag::Stopwatch& stopwatch, Cleared& cleared) {
   bool waited = false;
   while (const auto elder = nearest_elder(writes, rank, cleared)) {
     if (!holds(*elder)) continue;  // its keys may have been changing
     reached("txn.gave_way");
-    await_end(*elder, deadline);
+    await_end(*elder, deadline, stopwatch);
     waited = true;
   }
   return waited;

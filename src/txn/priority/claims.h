@@ -46,8 +46,8 @@ class Claims {
   // `shared` is divided among the seats. A claim that needs more gets a buffer at the end of the shared file.
   Claims(Pager& pager, MutableBytes shared);
 
-  // Claims `reads` in place of `earlier`. There may be no room.
-  std::optional<Held> claim(const ReadSet& reads, Breadth breadth, LogPosition began_at,
+  // Claims `reads` in place of `earlier`, for the transaction in that slot. There may be no room.
+  std::optional<Held> claim(uint32_t slot, const ReadSet& reads, Breadth breadth, LogPosition began_at,
                             platform::Nanos duration, std::optional<Held> earlier);
   const ErrorLog& errors() const { return pager_.errors(); }
   bool holds(Held claim) const;
@@ -57,10 +57,11 @@ class Claims {
 
   // Waits until no claim that ranks before `rank` covers `writes`, which is null if they may be any keys.
   // Returns whether it had to wait.
-  bool await_elders(const WriteSet* writes, Rank rank, const Deadline& deadline, Cleared& cleared);
-  bool await_elders(const WriteSet* writes, Rank rank, const Deadline& deadline) {
+  bool await_elders(const WriteSet* writes, Rank rank, const Deadline& deadline, diag::Stopwatch& stopwatch,
+                    Cleared& cleared);
+  bool await_elders(const WriteSet* writes, Rank rank, const Deadline& deadline, diag::Stopwatch& stopwatch) {
     Cleared cleared;
-    return await_elders(writes, rank, deadline, cleared);
+    return await_elders(writes, rank, deadline, stopwatch, cleared);
   }
   // For the serial section: whether to go back to await_elders. As a rule it is one load. It looks only after
   // a new claim for longer than duration_min, since losing again would cost such a holder dearly.
@@ -77,7 +78,7 @@ class Claims {
   platform::Nanos time_left(Held claim, platform::Nanos now);
   std::optional<Held> nearest_elder(const WriteSet* writes, Rank rank, Cleared& cleared);
   void share_sighting(Held claim, platform::Nanos now);
-  void await_end(Held claim, const Deadline& deadline);
+  void await_end(Held claim, const Deadline& deadline, diag::Stopwatch& stopwatch);
 
   Pager& pager_;
   Shared& shared_;

@@ -214,6 +214,14 @@ std::string host_name() {
   return "simulated";
 }
 
+Nanos clock_offset() {
+  return World::current().scheduler.process().clock_offset;
+}
+
+std::vector<ForeignProcess> foreign_processes() {
+  return {};
+}
+
 uint64_t fork_count() {
   return 0;
 }

@@ -1,0 +1,38 @@
+import json
+import os
+import socket
+import unittest
+from subprocess import check_output
+
+import wharf
+from python_fixture import DatabaseTest
+
+
+class Diagnostics(DatabaseTest):
+    def test_a_conflict_has_its_key_as_bytes_and_its_handle_as_text(self) -> None:
+        with wharf.open(self.path, label="gate 港") as other:
+            loser = other.begin()
+            loser.put(self.table, b"other", loser.get(self.table, b"\xff\x00") or b"")
+            self.put(b"\xff\x00")
+            self.assertRaises(wharf.ConflictError, loser.commit)
+            self.assertIn("gate 港", [handle["label"] for handle in self.db.attachments()])
+        (site,) = self.db.diagnose()["conflicts"]
+        self.assertEqual((site["table"], site["key"], site["conflicts"]), ("t", b"\xff\x00", 1))
+        self.assertEqual((site["loser"]["label"], site["loser"]["host"]), ("gate 港", socket.gethostname()))
+
+        def stat(*options: str) -> str:
+            return check_output([os.environ["WHARF_COMMAND"], "stat", self.path, *options], text=True)
+
+        self.assertIn(r"\ff\00", stat())
+        self.assertEqual(json.loads(stat("--json"))["diagnosis"]["conflicts"][0]["key"], r"\ff\00")
+        self.assertIn('wharf_recent_conflicts{table="t"}', stat("--prometheus"))
+        self.assertNotIn(r"\ff", stat("--prometheus"))
+
+    def test_table_sizes_count_rows(self) -> None:
+        self.put(b"a", b"b")
+        for sizes in self.db.table_sizes(), self.db.table_sizes(exact=True):
+            self.assertEqual(sizes, [{"name": "t", "rows": 2, "bytes": 4096, "exact": 1, "damaged": 0}])
+
+
+if __name__ == "__main__":
+    unittest.main()
