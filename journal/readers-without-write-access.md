@@ -41,6 +41,10 @@ Half of all handles were then made onlookers, in every focus. That found three m
 One seed in 19,000 of the focus `trays` then gave **a wrong restore**. An onlooker had backed up a commit whose flusher was paused, and a member's increment on that backup ended *before* it.
 The member now flushes first. Any call that takes a position from another handle must allow for that.
 
+Two more in 39,000 seeds came from reading a closed file at its mark's horizon. That can lie below the root's `expired_below`, so a snapshot expired for no reason. And it can lie below a member's
+backup of the same rows, so an increment on that one did not restore. The position is now the latest of all that the mark and its root name.
+That cure at first made the reader stale: it could now start at the very end of a generation, whose segment it then never looked at. That is a planted bug now.
+
 It also showed the limit that the docs give for a record with one copy. Refusing such a record would be stale if its twin were the damaged one and the note were lost.
 
 ## What it cannot do

@@ -162,15 +162,18 @@ bool FileFollower::is_as_last_seen(const AtEnd& at_end) const {
 }
 
 // While its session lasts, a newcomer may mark the file in use again, and go on below the closed mark's floor. So may a
-// recovery, if that mark is lost. Until neither can happen, the position is the mark's horizon, which has the same rows.
+// recovery, if that mark is lost. Until neither can happen, the position is an earlier one with the same rows. It must not lie
+// before the root's target, below which snapshots have expired, nor before any backup of that epoch.
 bool FileFollower::look_at_closed_file(const FileHeader& header, const AtEnd& at_end) {
   const ClosedMark& mark = header.closed;
   const bool is_over = header.closed_is_durable && !has_session();
-  reached_ = std::max({state_.end().position, is_over ? mark.floor : mark.horizon, start_of(1)});
+  const std::optional<Root> root = read_root(files_.main_reader(), grid_of(log_.region()), mark.root);
+  if (!root) fail_root_damaged(files_.path());
+  const LogPosition flushed = std::max({mark.horizon, mark.history_end.position, root->target, start_of(1)});
+  reached_ = std::max(state_.end().position, is_over ? mark.floor : std::min(flushed, mark.floor));
   if (at_end) at_end(reached_);
   if (read_outline(false) != outline_) return false;
   if (!state_.leads_to(mark)) fail_replaced(files_.path());
-  if (!read_root(files_.main_reader(), grid_of(log_.region()), mark.root)) fail_root_damaged(files_.path());
   state_.take_in_root(mark.root);
   state_.start_at(reached_, mark);
   state_.take_in_closed_node(mark);
@@ -325,10 +328,11 @@ FileFollower::Outline FileFollower::read_outline(bool with_log) const {
   return {header.closed.checksum, header.in_use.checksum, std::move(generations)};
 }
 
-// Or the start of one.
+// Or the start of one. If it has taken in no record of that generation, it cannot tell, and says yes.
 bool FileFollower::has_record_at(LogPosition position) const {
   const std::optional<uint32_t> segment = log_.segments().find(generation_of(position));
-  for (uint32_t copy = 0; segment && copy < log_copies; ++copy) {
+  if (!segment) return true;
+  for (uint32_t copy = 0; copy < log_copies; ++copy) {
     RecordHeader record{};
     log_file_.value().read(log_.segments().file_offset(*segment, copy) + offset_of(position),
                            mutable_bytes_of(record));

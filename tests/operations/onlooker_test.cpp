@@ -141,6 +141,13 @@ TEST_F(Onlooker, AMembersIncrementDoesNotEndBeforeItsBackup) {
   EXPECT_GE(backup(member, [](Bytes /*bytes*/) {}, {.since = base.next_since}).position, base.position);
 }
 
+// The member's session has not marked the file in use.
+TEST_F(Onlooker, ItsIncrementOfAClosedFileDoesNotEndBeforeAMembersBackup) {
+  Database member = writer(), reader = onlooker();
+  const uint64_t since = backup(member, [](Bytes /*bytes*/) {}).next_since;
+  EXPECT_EQ(backup(reader, [](Bytes /*bytes*/) {}, {.since = since}).next_since, since);
+}
+
 TEST_F(Onlooker, CallsNoCommitLostWhileAWriterMayStillFlushIt) {
   const Shared<Point> before;
   const auto paused = stop_child_at("commit.after_order", [&] {

@@ -78,6 +78,15 @@ void onlookers_after_failed_close(Plan& plan) {
                  {.step = "onlooker.before_lock", .fault = Fault::drop_cache, .one_in = 3}};
 }
 
+// One opens a closed file whose session is about to commit again, in the same generation.
+void onlooker_before_second_mark(Plan& plan) {
+  cast(plan, {2, 1, 100}, {{update, 1}, {reopen, 2}});
+  plan.read_only_one_in = 3;
+  plan.barred_one_in = 1;
+  plan.script = {{.step = "close.before_mark", .fault = Fault::stall_thread},
+                 {.step = "open.before_in_use_mark", .fault = Fault::stall_thread}};
+}
+
 }  // namespace
 
 Scenarios onlookers_scenarios() {
@@ -86,7 +95,8 @@ Scenarios onlookers_scenarios() {
           {"sleeping-onlookers", sleeping_onlookers},
           {"onlookers-at-the-tail", onlookers_at_the_tail},
           {"onlooker-with-lost-record", onlooker_with_lost_record},
-          {"onlookers-after-failed-close", onlookers_after_failed_close}};
+          {"onlookers-after-failed-close", onlookers_after_failed_close},
+          {"onlooker-before-second-mark", onlooker_before_second_mark}};
 }
 
 }  // namespace wharf::sim
