@@ -1,7 +1,9 @@
 // On ext4 with no journal, a change to the main file's extents that stays unsynced can cost the whole file.
 #include <atomic>
 
+#include "checkpoint/piece.h"
 #include "operations/fixture.h"
+#include "pager/pager.h"
 #include "platform/calls.h"
 
 namespace wharf::test {
@@ -42,6 +44,53 @@ TEST(Growth, IsSyncedBeforeTheCommitThatNeedsItIsOrdered) {
 
 TEST(Growth, IsSyncedBeforeACheckpointRests) {
   expect_sync_between("piece.writes_new_blocks", "sweep.rests", 300);
+}
+
+// The allocation stands for a new block of the file's extents.
+TEST(Growth, IsSyncedBetweenACheckpointsRequestsOnlyIfTheFilesDiskSpaceHasChanged) {
+  const TempDir dir;
+  const auto write = [&] {
+    const Pager pager(dir.file(), {});
+    const Log& log = pager.log();
+    const OwnSlot slot(log.region());
+    Marks marks(log, pager.files());
+    Appender appender(log, slot);
+    PieceTools tools(log, pager.files(), marks, slot, appender);
+    ASSERT_TRUE(tools.fence.try_take(0));
+    Piece piece(tools, pager.deadline());
+    const Extent block{piece.root().end + 1, 1};
+    const std::string bytes(log.region().page_bytes(), 'x');
+    piece.overwrite(block, bytes);
+    piece.sync();
+    log.region()->flush.has_resident.set(1);
+
+    int naps = 0, syncs = 0;
+    bool grows = false;
+    calls.on_sync = [&](int /*descriptor*/) { ++syncs; };
+    instrumented::on_step([&](std::string_view step) {
+      if (step != "sweep.spaces_requests") return;
+      ++naps;
+      if (grows) tools.writer.allocate(64 << 20, 1 << 20);
+    });
+    const auto write_until_it_naps = [&] {
+      EXPECT_TRUE(eventually([&] {
+        tools.courtesy.begin_step(0);
+        tools.courtesy.note_request(1 << 20);
+        piece.overwrite(block, bytes);
+        return std::exchange(naps, 0) != 0;
+      }));
+    };
+    write_until_it_naps();
+    write_until_it_naps();
+    EXPECT_EQ(syncs, 0);
+    grows = true;
+    write_until_it_naps();
+    EXPECT_EQ(syncs, 1);
+    calls.on_sync = nullptr;
+    instrumented::on_step(nullptr);
+    tools.fence.release();
+  };
+  EXPECT_TRUE(Child(write).succeeds());
 }
 
 TEST(Growth, TakesFewStepsWhereSyncsAreSlow) {
