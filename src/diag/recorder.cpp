@@ -1,6 +1,7 @@
 #include "diag/recorder.h"
 
 #include <mutex>
+#include <utility>
 #include <vector>
 
 #include "diag/state.h"
