@@ -55,6 +55,7 @@ case_a_read_only_volume_is_read_and_backed_up_beside_the_service() {
   expect $aurora_in_hex "$(contained 2000 wharf dump db)"
   expect Aurora "$(contained 2000 wharf sql db 'select * from t')"
   expect durable "$(contained 2000 wharf stat db)"
+  expect "cannot see the writers" "$(contained 2000 wharf stat db 2>&1)"
   contained 2000 wharf check db
   contained 2000 wharf backup db /cloud/backup
   volume='' contained 2000 wharf restore restored /cloud/backup

@@ -4,6 +4,7 @@
 #include <sys/ioctl.h>
 #include <unistd.h>
 
+#include <cstdio>
 #include <thread>
 
 #include "commands.h"
@@ -37,9 +38,19 @@ void draw(std::string_view screen) {
   print("\x1b[H\x1b[2J\x1b[?7l{}\x1b[?7h", screen);
 }
 
+// Or its zeros would pass for an idle database's.
+void warn_if_onlooker(Database& database) {
+  if (database.attachments().front().roles != std::vector<std::string>{"onlooker"}) return;
+  std::fputs(
+      "wharf: with no write access this is an onlooker, which cannot see the writers; "
+      "only the positions and sizes below are the database's\n",
+      stderr);
+}
+
 Exit top(const Program& program, const Arguments& given) {
   constexpr std::chrono::milliseconds nap(50);
   Database database = program.open(Program::Use::follow);
+  warn_if_onlooker(database);
   Status before = look_at(database);
   Clock::time_point then = Clock::now();
   for (uint64_t screen = 0; screen < given.screens; ++screen) {
@@ -68,6 +79,7 @@ void add_status_commands(Program& program) {
       "stat", "Print the database's figures, who is attached, and what is wrong",
       "  wharf stat port.db\n  wharf stat port.db --tables --prometheus > wharf.prom", [&program, given] {
         Database database = program.open(Program::Use::read);
+        warn_if_onlooker(database);
         const auto format = given->json ? as_json : given->prometheus ? as_prometheus : as_text;
         write_out(format(look_at(database, given->counting())));
         flush_out();  // before the close, which may have to wait for the disk
