@@ -21,6 +21,7 @@ const std::vector<Meddler::Strike> Meddler::strikes{
     {"switch", &Meddler::switch_to, {1, 1, 1}},
     {"change_duty", &Meddler::change_duty, {0, 1, 1}},
     {"put_back_disk", &Meddler::put_back_disk, {2, 2, 4}},
+    {"trap", &Meddler::set_trap, {0, 0, 2}},
     {"restore_with_memory", &Meddler::restore, {0, 0, 4}},
 };
 
@@ -58,6 +59,7 @@ void Meddler::meddle() {
 }
 
 void Meddler::strike(Host& host) {
+  if (world_.now() < quiet_until_) return;
   const Strike& chosen = strikes[random_.weighted(weights_)];
   world_.trace("FAULT ", chosen.name, " at ", host_names[host.index]);
   world_.count("fault.", chosen.name);
@@ -210,6 +212,21 @@ void Meddler::put_back_disk(Host& host) {
   forget_soon(host, [this, &host, files] {
     host.is_restored = false;
     replace_files(world_, host.folder, files);
+  });
+}
+
+// Only the primary and this host get some commits. This one forgets them, and is back but still without them when the primary goes.
+void Meddler::set_trap(Host& host) {
+  if (is_about_to_forget_ || &host == &primary()) return;
+  quiet_until_ = world_.now() + 2 * outage_max;
+  for (const Host& other : cluster_.hosts) {
+    if (&other != &host) network_.starve(other.index, quiet_until_);
+  }
+  forget_soon(host, [this, &host, files = copy_files(world_, host.folder), links = host.links] {
+    host.is_restored = false;
+    host.links = links;  // so that its peers are told
+    replace_files(world_, host.folder, files);
+    network_.starve(host.index, quiet_until_);
   });
 }
 

@@ -42,6 +42,7 @@ class Meddler {
   void change_duty(Host& host);
   void put_back_disk(Host& host);
   void restore(Host& host);
+  void set_trap(Host& host);
 
   Cluster& cluster_;
   World& world_;
@@ -51,6 +52,7 @@ class Meddler {
   Nanos gap_max_;
   uint64_t ambush_one_in_;
   Nanos next_at_ = 0;
+  Nanos quiet_until_ = 0;
   std::multimap<Nanos, std::function<void()>> later_;
   const Host* forgetful_ = nullptr;
   uint64_t sessions_when_forgotten_ = 0;
