@@ -18,7 +18,8 @@ The stand-in relay was also more careful than the real one in one place, and les
 - On a node, a backup's token from another session passed for one of this session about once in 60,000 times, and that increment could not be restored. The chance grows with the span of positions that count, which began at 0, and each session begins about 2^42 further on.
 
 **What it took to catch the mistakes.** A free mixture of faults caught 20 of 24 within 1,500 seeds. The others needed slow disks, commits that travel one at a time, links that outlast a fault, and a second fault
-just after a host had forgotten. A search that finds nothing says little until the planted mistakes show that it can.
+just after a host had forgotten. `sure_too_soon` outlived 8,000 seeds even so, and fell at the 74th once one fault set its whole trap. Each of the 26 has now been caught. `resumes_epoch` shows only as the
+engine's refusal to begin an epoch twice, and `match_without_digest` as a commit whose seal does not fit. The spare's three mistakes outlived 3,000 seeds here, and are left to the protocol's own simulator. A search that finds nothing says little until the planted mistakes show that it can.
 
 ## Mending a standby's pages
 
