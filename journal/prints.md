@@ -61,7 +61,22 @@ Millions of gets a second by 8 readers in 2 s, twice, in turn:
 
 The code takes one in 61.
 
+## Against LMDB
+
+`wharf-bench reads` on an idle 32-core guest, each engine in turn, in thousands of gets a second. Each figure is one run of 3 or 4 s from a cold start of the processes, with no writer.
+*Aged* is S=2 after about 20 million commits, beside a fresh file of LMDB's. S=40 was not run.
+
+| on commit 5fae989c, before patches were asked for early | S=4: LMDB | Wharf | ratio | aged: LMDB | Wharf | ratio |
+|---|--:|--:|--:|--:|--:|--:|
+| 1 process, Zipf | 542 | 426 | 0.79 | 772 | 541 | 0.70 |
+| 1, uniform | 444 | 320 | 0.72 | 560 | 393 | 0.70 |
+| 32, Zipf | 15,437 | 11,840 | 0.77 | 20,776 | 12,549 | 0.60 |
+| 32, uniform | 13,527 | 11,027 | 0.82 | 17,214 | 9,507 | 0.55 |
+
+So the aim is missed. A lone reader spends such a run making prints, as most of its uniform gets are the first of their leaf. With 32 the median get takes 0.4 µs longer than LMDB's. I take that to be the lowest branches, which
+each process caches for itself, where LMDB's readers share them in the processor's last cache.
+
 ## The system call stays
 
-A get from the private cache makes none. One through the mapping makes one, which now overlaps the wait for the leaf. Without it, a program that blocks `SIGBUS` would die at a bad sector or a cut file.
+A get from the private cache makes none, on an overlay too: about 20 million there made 2,906 calls in all. One through the mapping makes one, which now overlaps the wait for the leaf. Without it, a program that blocks `SIGBUS` would die at a bad sector or a cut file.
 I found no way to learn of that without a call. A restartable sequence does not stop a forced signal. Locked and private pages are unmapped by a truncate too. Wrapping `pthread_sigmask` misses `siglongjmp`, Go's runtime, and any program that loads Wharf late.

@@ -41,6 +41,9 @@ By `perf` on a busy machine, in µs a commit inside the turn, unless stated. Its
 
 The last two take 5% to 20% off a pipeline's turn, which is not enough for 500,000. They give up packing, which [cost 11% to 36% more pages](turn.md#the-turn) for single commits. I did not measure the fill again.
 
+On the idle guest, commit 5fae989c then made 82,000 to 94,500 commits a second with 48 processes, and 117,000 with 200, in single bursts at S=4. The feed took 22% off with a consumer, and 21% with none.
+A pipeline made 375,000 for 55 s at S=2. These were not run in turn with an older commit.
+
 ## Bystanders
 
 Beside a transaction of 100 MB, the billing workers' p99 rose from 1.1 to 14.9 ms, though no sync took over 2. The log was still growing, and the chunks used its zeros faster than the thread wrote them.
