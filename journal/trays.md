@@ -61,7 +61,7 @@ So a full tray may cost a get 4%, or 10% by the first row. A file with none pays
 
 ## The catalogue is still stored once
 
-Damage to the catalogue's pages still stops every table. No cure was built. These were worked out:
+At that time, damage to the catalogue's pages still stopped every table. [Mirrors](mirrors.md) came later. These were worked out:
 
 | way | why not yet |
 |---|---|
