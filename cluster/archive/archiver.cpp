@@ -191,6 +191,7 @@ bool Archiver::attempt(Job job, const std::function<void()>& work) {
   if (failure.empty() != before.empty())
     options_.log(before.empty() ? failure : "this has passed: " + before);
   if (failure.empty()) return true;
+  pager_.errors().record("archive.work", failure);
   status_.last_error = failure;
   status_.figures.error_time = record_time_now();
   ++status_.figures.errors;

@@ -5,8 +5,15 @@
 #include "pager/standby.h"
 
 namespace wharf::archive {
+namespace {
 
 using replica::Holds;
+
+bool is_admitted(Store& store, const Pager& pager) {
+  return std::ranges::count(databases_in(store), pager.log().region().header().database_id, &DatabaseName::id) != 0;
+}
+
+}  // namespace
 
 // Of two databases that come to an empty place at once, at least one sees the other at its second look.
 void admit(Store& store, const Pager& pager) {
@@ -73,6 +80,8 @@ void LogStreamer::heed(const std::optional<Head>& stored) {
   if (!stored) return;
   head_.serial = std::max(head_.serial, stored->serial);
   const bool is_anothers_news = stored->writer != head_.writer && (!before || pack(*before) != pack(*stored));
+  // The place may have been emptied and given to another database.
+  if (is_anothers_news && tap_.holds(stored->last) != Holds::yes) has_end_ = has_end_ && is_admitted(store_, pager_);
   if (has_end_ && (!is_anothers_news || stored->last.number < head_.last.number)) return;
   if (tap_.holds(stored->last) != Holds::yes) return;
   if (before && is_anothers_news) leaves_until_ = platform::now() + interval_ * 5 / 4;

@@ -163,6 +163,21 @@ TEST_F(Archivers, RefuseAnotherDatabasesArchiveAndChangeNeither) {
   EXPECT_TRUE(std::pair(files_in(""), file_text(other)) == before);
 }
 
+TEST_F(Archivers, StopWritingToAPlaceThatWasGivenToAnotherDatabase) {
+  write();
+  const std::string other = directory_.file("other.db"), others_place = directory_.file("others");
+  create_small(other).table("rows");
+  expect_command({"archive", "base", other, others_place}, 0);
+  const Relay relay(path_, place_, {"--archive-every", "1h"});
+  await("a base", [&] { return count_of("took a base", relay.log()) == 1; });
+  fs::remove_all(place_);
+  fs::rename(others_place, place_);
+  write();
+  relay.signal(SIGTERM);
+  await_status("is the archive of another database", 1);
+  EXPECT_THAT(files_in("log"), testing::IsEmpty());
+}
+
 TEST_F(Archivers, ShowAFailureUntilItHasPassed) {
   write();
   take_base();

@@ -47,7 +47,8 @@ State::State(Database& database) {
 
 Relay::Relay(const std::string& database, const std::string& place, const Words& options)
     : process_([&] {
-        Words words{WHARF_RELAY, database, "--archive", place, "--archive-every", "20ms"};
+        Words words{WHARF_RELAY, database, "--archive", place};
+        if (std::ranges::count(options, "--archive-every") == 0) words.emplace_back("--archive-every=20ms");
         words.insert(words.end(), options.begin(), options.end());
         execute_into(directory_.file("log"), words);
       }) {}

@@ -1,4 +1,4 @@
-// What a reader makes of objects that no sound archiver on a sound host wrote.
+// What a reader makes of objects that are old, too new, damaged or oddly dated.
 #include "archive/reports.h"
 #include "archive/restore.h"
 #include "archive/upkeep.h"
@@ -110,6 +110,21 @@ TEST_F(Archive, ALaterReleasesObjectIsRefusedAndNotTakenForDamage) {
   seal(object, checksum(name));
   store->put(name, object);
   expect_command(restoring("latest"), 6, "later release");
+}
+
+TEST_F(Archive, OfVersion1StillRestoresEachMoment) {
+  const std::string folder = FIXTURES_FOLDER "/archive-1/";
+  fs::copy(folder + "archive", place_, fs::copy_options::recursive);
+  expect_command({"archive", "verify", place_}, 0, "went its own way");
+  std::istringstream moments(file_text(folder + "moments"));
+  int count = 0;
+  for (std::string time, point; moments >> time >> point; ++count) {
+    for (const std::string& until : {time, point}) {
+      expect_command(restoring(until), 0, point);
+      EXPECT_EQ(expect_command({"dump", restored_}, 0), file_text(folder + point + ".dump"));
+    }
+  }
+  EXPECT_EQ(count, 5);
 }
 
 class Clocks : public Archive {

@@ -13,6 +13,8 @@ namespace {
 using cluster::Descriptor;
 using namespace std::chrono_literals;
 
+constexpr std::array parts{"s3", "master", "volume", "filer"};  // each has two ports
+
 std::string program() {
   const char* const given = std::getenv("WHARF_S3_SERVER");
   return given != nullptr ? given : S3_SERVER;
@@ -104,11 +106,21 @@ S3Server::S3Server() {
   start_server();
 }
 
+// No option moves these sockets.
+S3Server::~S3Server() {
+  server_.reset();
+  for (size_t part = 0; part < parts.size(); ++part)
+    unlink(concat("/tmp/seaweedfs-", parts.at(part), "-grpc-", number_of(ports_.at(2 * part + 1)), ".sock").c_str());
+}
+
 // This server makes a bucket when an administrator first puts something in it.
 void S3Server::start_server() {
   std::ofstream(directory_.file("users.json")) << R"({"identities": [{"name": "tester", "actions": ["Admin"],
       "credentials": [{"accessKey": "tester", "secretKey": "not/a+secret"}]},
       {"name": "reader", "actions": ["Read", "List"], "credentials": [{"accessKey": "reader", "secretKey": "open"}]}]})";
+  // An empty volume, since it would make none in its first 15 s.
+  std::ofstream(directory_.file("port_1.dat")) << pack(uint64_t{3});
+  std::ofstream(directory_.file("port_1.idx")).flush();
   Words words{program(),
               "-logtostderr",
               "server",
@@ -125,7 +137,7 @@ void S3Server::start_server() {
               "-s3.localSocket=s3.sock",
               "-s3.port.iceberg=0"};
   const Port* port = ports_.data();
-  for (const char* part : {"s3", "master", "volume", "filer"}) {
+  for (const char* part : parts) {
     for (const char* kind : {"port", "port.grpc"})
       words.push_back(concat('-', part, '.', kind, '=', number_of(*port++)));
   }

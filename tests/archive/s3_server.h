@@ -14,6 +14,7 @@ class S3Server {
 
   // Returns once it has the bucket "port". It sets this process's environment to lead to the proxy, and nowhere else.
   S3Server();
+  ~S3Server();
 
   struct Faults {
     std::atomic<bool> is_down;
