@@ -10,7 +10,8 @@ namespace {
 using replica::Holds;
 
 bool is_admitted(Store& store, const Pager& pager) {
-  return std::ranges::count(databases_in(store), pager.log().region().header().database_id, &DatabaseName::id) != 0;
+  return std::ranges::count(databases_in(store), pager.log().region().header().database_id,
+                            &DatabaseName::id) != 0;
 }
 
 }  // namespace
@@ -75,13 +76,17 @@ void LogStreamer::run_round(RecordTime base_time, bool insists) {
 
 void LogStreamer::heed(const std::optional<Head>& stored) {
   const std::optional<Head> before = std::exchange(stored_, stored);
-  // If the head has gone, so may all the rest.
-  if ((before && !stored) || tap_.holds(head_.last) != Holds::yes) has_end_ = false;
-  if (!stored) return;
+  if (tap_.holds(head_.last) != Holds::yes) has_end_ = false;
+  if (before && !stored) {  // all the rest may have gone too
+    head_.base_time = 0;
+    news_.has_moved = true;
+  }
+  if (!stored) return admit(store_, pager_);
   head_.serial = std::max(head_.serial, stored->serial);
   const bool is_anothers_news = stored->writer != head_.writer && (!before || pack(*before) != pack(*stored));
   // The place may have been emptied and given to another database.
-  if (is_anothers_news && tap_.holds(stored->last) != Holds::yes) has_end_ = has_end_ && is_admitted(store_, pager_);
+  if (is_anothers_news && tap_.holds(stored->last) != Holds::yes)
+    has_end_ = has_end_ && is_admitted(store_, pager_);
   if (has_end_ && (!is_anothers_news || stored->last.number < head_.last.number)) return;
   if (tap_.holds(stored->last) != Holds::yes) return;
   if (before && is_anothers_news) leaves_until_ = platform::now() + interval_ * 5 / 4;
@@ -89,7 +94,7 @@ void LogStreamer::heed(const std::optional<Head>& stored) {
   has_end_ = news_.has_moved = true;
 }
 
-// The latest commit that ends an object and is in this database's log. With none, the log begins anew and needs a base.
+// The latest commit that ends a log object, or else a base's, that is in this database's log. With none, the log begins anew and needs a base.
 void LogStreamer::find_end() {
   admit(store_, pager_);
   Catalog catalog(store_);
@@ -104,10 +109,16 @@ void LogStreamer::find_end() {
   };
   tap_.refresh();
   const auto found = std::ranges::find_if(logs, is_held);
-  head_.last = found != logs.end() ? (*found)->index->commits.back() : tap_.begin_copy().last;
-  const auto is_there = [&](const Base& base) { return base.name.commit == id_of(head_.last); };
-  news_.has_left_gap |=
-      found == logs.end() && !catalog.bases().empty() && std::ranges::none_of(catalog.bases(), is_there);
+  const auto base = std::ranges::find(catalog.bases(), Holds::yes,
+                                      [&](const Base& each) { return tap_.holds(each.name.moment()); });
+  if (found != logs.end()) {
+    head_.last = (*found)->index->commits.back();
+  } else if (base != catalog.bases().end()) {
+    head_.last = base->name.moment();
+  } else {
+    head_.last = tap_.begin_copy().last;
+    news_.has_left_gap |= !catalog.bases().empty();
+  }
   has_end_ = news_.has_moved = true;
   head_.base_time = 0;
   leaves_until_ = 0;

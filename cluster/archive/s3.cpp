@@ -68,6 +68,7 @@ class Connection {
     curl_easy_reset(easy_.get());
     headers_.reset();
     reply_ = {};
+    has_all_headers_ = false;
     began_ = platform::now();
     describe(request);
     sign(request);
@@ -76,6 +77,8 @@ class Connection {
     const CURLcode result = curl_easy_perform(easy_.get());
     if (result != CURLE_OK)
       return {.trouble = error_[0] != '\0' ? error_.data() : curl_easy_strerror(result)};
+    // To libcurl, an answer that ends among its headers is whole and has no body. That would pass for a damaged object.
+    if (!has_all_headers_) return {.trouble = "the answer was cut short"};
     curl_easy_getinfo(easy_.get(), CURLINFO_RESPONSE_CODE, &reply_.status);
     if (reply_.status / 100 != 2) read_error();
     return std::move(reply_);
@@ -124,6 +127,8 @@ class Connection {
     set(CURLOPT_ERRORBUFFER, error_.data());
     set(CURLOPT_WRITEDATA, &reply_.body);
     set(CURLOPT_WRITEFUNCTION, &collect);
+    set(CURLOPT_HEADERDATA, &has_all_headers_);
+    set(CURLOPT_HEADERFUNCTION, &note_header);
     set(CURLOPT_NOPROGRESS, 0L);
     set(CURLOPT_XFERINFODATA, this);
     set(CURLOPT_XFERINFOFUNCTION, &must_stop);
@@ -133,6 +138,11 @@ class Connection {
     auto& text = *static_cast<std::string*>(body);
     if (text.size() + size > object_bytes_max) return 0;
     text.append(bytes, size);
+    return size;
+  }
+
+  static size_t note_header(char* line, size_t /*one*/, size_t size, void* is_last) {
+    *static_cast<bool*>(is_last) = std::string_view(line, size) == "\r\n";
     return size;
   }
 
@@ -158,6 +168,7 @@ class Connection {
   std::array<char, CURL_ERROR_SIZE> error_{};
   std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers_{nullptr, curl_slist_free_all};
   Reply reply_;
+  bool has_all_headers_ = false;
   Nanos began_ = 0;
   std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> easy_{curl_easy_init(), curl_easy_cleanup};
 };

@@ -88,6 +88,16 @@ TEST_F(Archivers, GoOnWithoutAGapAfterTheDatabaseHasCrashedAndClosedWithoutThem)
   for (const State& state : states) expect_restores(state);
 }
 
+TEST_F(Archivers, GoOnFromABaseIfTheHeadIsLost) {
+  write();
+  take_base();
+  fs::remove(place_ + "/head/head");
+  const State state = write(3);
+  write(3);
+  Relay(path_, place_).stop();
+  expect_restores(state);
+}
+
 TEST_F(Archivers, KeepBothHistoriesOfADatabaseThatIsPutBack) {
   write(10);
   database_.reset();

@@ -110,7 +110,8 @@ S3Server::S3Server() {
 S3Server::~S3Server() {
   server_.reset();
   for (size_t part = 0; part < parts.size(); ++part)
-    unlink(concat("/tmp/seaweedfs-", parts.at(part), "-grpc-", number_of(ports_.at(2 * part + 1)), ".sock").c_str());
+    unlink(concat("/tmp/seaweedfs-", parts.at(part), "-grpc-", number_of(ports_.at(2 * part + 1)), ".sock")
+               .c_str());
 }
 
 // This server makes a bucket when an administrator first puts something in it.

@@ -21,6 +21,10 @@ class S3 : public Archive {
 };
 
 TEST_F(S3, ArchivesRestoresAndPrunesThroughErrorsSlowAnswersAndAnOutage) {
+  faults_->one_in = 3;
+  const std::unique_ptr<Store> bucket = open_store({"s3://port"});
+  for (int get = 0; get < 60; ++get) ASSERT_EQ(bucket->get("ready"), "yes");
+
   faults_->one_in = 6;
   write(20);
   Relay relay(path_, place_);

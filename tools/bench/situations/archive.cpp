@@ -29,6 +29,17 @@ uint64_t digest_of_rows(const Store& store) {
   return sum;
 }
 
+// To compare with.
+class OnlyFaults final : public Situation {
+ public:
+  void begin(Run& run) override { faults_.emplace(run, now_ns()); }
+  void tick(Run& /*run*/) override { faults_.value().tick(now_ns()); }
+  void end(Run& /*run*/) override { faults_.value().resume_all(); }
+
+ private:
+  std::optional<Faults> faults_;
+};
+
 class Archived final : public WithGuests {
  public:
   Archived(const Settings& settings, const std::string& argument)
@@ -166,7 +177,8 @@ class Archived final : public WithGuests {
 }  // namespace
 
 Catalogue archive_situations() {
-  return {{"archive",
+  return {{"faults", entry<OnlyFaults>("the faults of --faults, for the time given")},
+          {"archive",
            entry<Archived>("an archiver starts, and stays to the end; or with :faults, :kills or a place")}};
 }
 
