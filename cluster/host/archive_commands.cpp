@@ -1,5 +1,7 @@
 #include "host/archive_commands.h"
 
+#include <malloc.h>
+
 #include "api/state.h"
 #include "archive/reports.h"
 #include "archive/restore.h"
@@ -207,6 +209,9 @@ void add_restore_options(CLI::App& app) {
   app.add_flag("--keep-rights", given->restore.keep_rights,
                "Keep DB's owner and mode, even if another user could have put it there");
   app.callback([given] {
+    // Buffers that went back to the kernel after each part would be faulted in again for the next.
+    mallopt(M_MMAP_THRESHOLD, 32 << 20);
+    mallopt(M_TRIM_THRESHOLD, 1 << 30);
     cli::ProgressBar bar;
     given->restore.on_progress = bar.callback();
     const RestoreRequest request{given->database, parse_goal(given->until), given->restore, warn};
