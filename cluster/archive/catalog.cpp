@@ -86,7 +86,8 @@ Path Catalog::path_to(CommitId last) {
   Path path{.last = last};
   for (CommitId commit = last;;) {
     std::vector<LogObject*> logs = logs_with(commit.number);
-    std::ranges::stable_partition(logs, [&](const LogObject* log) { return log->name.last == commit; });
+    std::stable_partition(logs.begin(), logs.end(),
+                          [&](const LogObject* log) { return log->name.last == commit; });
     const auto found =
         std::ranges::find_if(logs, [&](LogObject* log) { return !log->is_damaged && has(*log, commit); });
     if (found == logs.end()) break;

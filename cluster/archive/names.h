@@ -17,7 +17,7 @@ struct CommitId {
   CommitNumber number = 0;
   uint64_t digest = 0;
 
-  auto operator<=>(const CommitId&) const = default;
+  auto operator<=>(const CommitId&) const = default;  // NOLINT(modernize-use-nullptr): a false alarm
 };
 
 inline CommitId id_of(const Moment& commit) {

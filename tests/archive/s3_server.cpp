@@ -42,6 +42,13 @@ bool read_more(const Descriptor& from, std::string& bytes) {
   return size > 0;
 }
 
+std::string read_all(const Descriptor& from) {
+  std::string bytes;
+  while (read_more(from, bytes)) {
+  }
+  return bytes;
+}
+
 void send_to(const Descriptor& to, std::string_view bytes) {
   send(to.number(), bytes.data(), bytes.size(), MSG_NOSIGNAL);  // a client that was killed needs no answer
 }
@@ -69,13 +76,20 @@ void pass_on(const Descriptor& client, const Port& server_port, S3Server::Faults
 
   const Descriptor server = socket_at(server_port, connect);
   send_to(server, request.insert(head_end, "\r\nConnection: close"));
-  std::string answer;
-  while (read_more(server, answer)) {
-  }
+  const std::string answer = read_all(server);
   if (fault == late) std::this_thread::sleep_for(150ms);
   if (fault != unanswered)
     send_to(client, std::string_view(answer).substr(
                         0, fault == half ? random.below(answer.size() + 1) : answer.size()));
+}
+
+// The server stores nothing in its first 15 s, and is slow for long afterwards if it was asked to.
+bool has_warmed_up(const Port& master_port) try {
+  const Descriptor master = socket_at(master_port, connect);
+  send_to(master, "GET /dir/assign?collection=port HTTP/1.0\r\n\r\n");
+  return read_all(master).find("fid") != std::string::npos;
+} catch (const cluster::Refused&) {
+  return false;
 }
 
 }  // namespace
@@ -119,9 +133,6 @@ void S3Server::start_server() {
   std::ofstream(directory_.file("users.json")) << R"({"identities": [{"name": "tester", "actions": ["Admin"],
       "credentials": [{"accessKey": "tester", "secretKey": "not/a+secret"}]},
       {"name": "reader", "actions": ["Read", "List"], "credentials": [{"accessKey": "reader", "secretKey": "open"}]}]})";
-  // An empty volume, since it would make none in its first 15 s.
-  std::ofstream(directory_.file("port_1.dat")) << pack(uint64_t{3});
-  std::ofstream(directory_.file("port_1.idx")).flush();
   Words words{program(),
               "-logtostderr",
               "server",
@@ -144,15 +155,15 @@ void S3Server::start_server() {
   }
   server_.emplace([&] {
     fs::current_path(directory_.file(""));
-    setenv("GOMAXPROCS", "2", 1);
+    setenv("GOMAXPROCS", "4", 1);
     execute_into("log", words);
   });
-  const std::unique_ptr<Store> store = open_store({"s3://port", "http://" + ports_[0].address()});
+  const std::unique_ptr<Store> store = open_store({"s3://port", own_endpoint()});
   await("the S3 server to answer", [&] {
     if (server_->poll())
       throw std::runtime_error(program() + " " + server_->ending() + "\n" +
                                file_text(directory_.file("log")));
-    return succeeds([&] { store->put("ready", std::string_view("yes")); });
+    return has_warmed_up(ports_[2]) && succeeds([&] { store->put("ready", std::string_view("yes")); });
   });
 }
 

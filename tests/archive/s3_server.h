@@ -16,6 +16,8 @@ class S3Server {
   S3Server();
   ~S3Server();
 
+  std::string own_endpoint() const { return "http://" + ports_[0].address(); }
+
   struct Faults {
     std::atomic<bool> is_down;
     std::atomic<uint64_t> one_in;  // of the requests get an error, a late answer, half of one or none

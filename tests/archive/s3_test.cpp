@@ -51,15 +51,15 @@ TEST_F(S3, ArchivesRestoresAndPrunesThroughErrorsSlowAnswersAndAnOutage) {
 }
 
 TEST_F(S3, ListsPageByPageAndSaysWhatASettingLacks) {
-  const std::unique_ptr<Store> store = open_store({place_});
+  const std::unique_ptr<Store> store = open_store({place_, server_.value().own_endpoint()});
   std::vector<std::string> names;
-  Pipeline<std::string> puts(requests_at_once, [&](const std::string& name) { names.push_back(name); });
+  Pipeline<std::string> puts(2, [&](const std::string& name) { names.push_back(name); });
   for (int number = 1000; number < 2010; ++number)
     puts.add(
         [&store, name = concat("many/", number / 100, "/", number)] { return store->put(name, name), name; });
   puts.finish();
   std::vector<std::string> listed;
-  for (const Listed& each : store->list("many")) listed.push_back(each.name);
+  for (const Listed& each : open_store({place_})->list("many")) listed.push_back(each.name);
   EXPECT_TRUE(listed == names);
   EXPECT_EQ(faults_->later_pages, 1U);
 
