@@ -38,6 +38,24 @@ A lease for the archiver would have been the usual way to avoid storing everythi
 The first design had a restore be a standby. A standby catches up at 145,000 to 183,000 commits a second, and writes everything twice and then checkpoints it, so I did not build that. Changes are instead sorted by the base's
 part, and each page is built once in memory and checked once. Only its last change's checksum is needed for that, but any commit may be the last, so all are stored.
 
+## Figures
+
+The gateway at 2 GB and 25,000 commits a second with faults, on an idle machine of 32 cores. Three runs without an archiver took turns with three in which one started beside the writers. Two of those had the archive in memory,
+standing for another disk. The first 13 s have the base, and the next 18 s only the log.
+
+| | no archive | in memory | on the database's disk |
+|---|--:|--:|--:|
+| p99 during the base, ms | 1.47 to 1.62 | 2.36, 2.39 | 6.68 |
+| p99 after it, ms | 1.11 to 1.20 | 1.64, 1.67 | 2.05 |
+| longest lag, s | | 1.06, 1.07 | 1.08 |
+| the base restored, MB/s | | 791, 836 | 610 |
+| 815,000 more commits add, s | | 0.74, 0.79 | 0.64 |
+
+So the lag meets its target, and the log is restored at a million commits a second, four times its target. **The writers' p99 is 1.5 times, where 1.2 was wanted,** and more on one disk. The log's file was growing
+all that time, to 1.5 GB against 0.67, and each new segment is written with zeros and synced. I suspect that, which ends once the kept log is full, but no run was long enough to show it.
+**A base is restored at 0.3 to 0.4 of the disk's speed,** where half was wanted: `dd` wrote 2.0 and 2.2 GB/s, and 0.34 on blocks that were never used. One thread fills, seals and writes every image, 32 KiB at a time.
+Keeping the buffers between parts took a restore of 1 GB in memory from 1.8 to 2.0 s down to 1.3 to 1.8 s, on a busy machine.
+
 ## What the tests found
 
 - libcurl 7.88 calls an answer whole if the connection ends among its headers. The archiver took the empty head for a damaged one, forgot where it was, and left a gap, in about one run in five of the test with faults. Now the client looks for the
