@@ -63,6 +63,8 @@ one of 40 GB, nor an absence of ten minutes was measured.
 
 ## Why a quorum misses
 
+[quorum-latency.md](quorum-latency.md) and [spare-relay.md](spare-relay.md) have the later work on this section and the next.
+
 A writer has one commit under way, so 47 of them make 47 commits in each commit's time. At 1.4 ms that is 33,000/s, and at 25,000/s they are busy three quarters of the time. The p99 is then their own queues.
 Two syncs overlap in those 1.4 ms, and the rest is waiting for a flush to begin, and six wake-ups: the primary's watcher, the standby's loop, its flusher, its watcher, the primary's loop and the writer.
 We did not measure those one by one. The primary's relay takes 0.9 of a core under one mutex, so it may itself be the limit.
