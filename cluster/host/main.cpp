@@ -298,13 +298,13 @@ int run(int argument_count, char** arguments) {
     }
     app.set_version_flag("--version", "wharf-relay " WHARF_VERSION);
     int result = success;
-    std::optional<ClusterCommands> commands;
+    std::unique_ptr<ClusterCommands> commands;
     if (is_for_archive) {
       cli::catch_signals();
       app.footer(exit_codes);
       program == "wharf archive" ? add_archive_commands(app, result) : add_restore_options(app);
     } else if (program == "wharf cluster") {
-      commands.emplace(app, result);
+      commands = std::make_unique<ClusterCommands>(app, result);
     } else {
       add_relay_options(app);
     }

@@ -46,7 +46,10 @@ void keep_log_of_lone(Pager& pager, uint64_t bytes) try {
   const uint32_t kib = NodeSettings::kib_for(bytes);
   Recorder recorder(pager);
   if (!is_node(region) && kib != 0) recorder.become_node({NodeSettings::has_left, kib});
-  if (const NodeSettings now = node_settings(region); now.is_member() || now.keep_kib == kib) return;
+  const NodeSettings now = node_settings(region);
+  if (now.is_member()) return;
+  // Another archiver may have ordered that, and a crash would take back the digest with which the log begins.
+  if (now.keep_kib == kib) return recorder.sync();
   reached("tap.sets_kept_log");
   recorder.change_durably([&](NodeRecord& node) {
     if (node.settings.is_member()) throw IsOutdated();
