@@ -139,3 +139,9 @@ With a busy loop on every core, the rate did not hold: 21,100 commits/s. Waiters
 Under a cap of 3,000 requests with quick syncs, the learnt spacing held 25,000/s with a p99 of 16 ms after the first second. Without it the rate was 17,000. It stays.
 
 Beside short programs that were limited to 20 requests a second, four free writers had a p99 of 16 and 18 ms, and of 91 and 174 if the limited ones did not give way. That was on a loop disk of a busy machine. It stays too.
+
+## What is left
+
+**The aim was missed.** The changes that were kept add up to about 130 off a p99 of 1,250 to 1,300. They were not timed together, and the filler's new pause was not timed at all.
+CPU a commit is still about 160, of which 40 are the resident's core and 60 the transaction. Journalled ext4 and XFS were run only on a machine that was too busy to give figures.
+On 8 cores, with the log still growing and variants taking turns, p99 was 1,314.
