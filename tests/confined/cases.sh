@@ -116,6 +116,25 @@ with lmdb.open(".", map_size=1 << 30) as env:
   volume=ro contained 1000 sh -c 'wharf backup data.mdb - --rate 0 | wharf verify -'
 }
 
+case_the_doctor_names_a_filter_a_fuse_mount_and_a_stuck_container() {
+  contained 1000 wharf put db t k v
+  expect "of 128.0 MiB left" "$(contained 1000 wharf doctor db)"
+  expect "PROBLEM  file system: It is a network or FUSE" "$(contained 1000 wharf doctor /cloud/db)"
+  local strictly=(contained 1000 env FORBID_SOCKETS=1 with-call-filter wharf doctor db)
+  expect "PROBLEM  system calls: This sandbox kills a process for socket" "$("${strictly[@]}")"
+  expect "Trouble: none found" "$("${strictly[@]}" --no-socket)"
+
+  serve migration 1000 "label='migration'"
+  ask migration '(held := db.begin_exclusive())'
+  sleep 1.1
+  expect "Trouble: exclusive_holder" "$(contained 1000 wharf doctor db)"
+  local outer_id
+  outer_id=$("$build/bin/wharf" doctor data/db | sed -n 's/.*who: *"migration".*(pid \([0-9]*\) here)/\1/p') || true
+  expect "label='migration'" "$(tr -d '\0' <"/proc/$outer_id/cmdline")"
+  kill -STOP "$outer_id"
+  expect "do: Resume or kill the process" "$(contained 1000 wharf doctor db --timeout 0.3)"
+}
+
 if [[ -z ${HAS_OWN_MOUNTS:-} ]]; then
   unshare --mount true 2>/dev/null || skip "this needs a mount namespace"
   HAS_OWN_MOUNTS=1 exec unshare --mount "$0" "$@"

@@ -13,7 +13,7 @@ target_link_libraries(wharf_dump_formats PUBLIC fmt::fmt-header-only nlohmann_js
 add_library(wharf_terminal STATIC terminal.cpp)
 target_link_libraries(wharf_terminal PUBLIC wharf_dump_formats)
 
-file(GLOB command_sources CONFIGURE_DEPENDS *.cpp status/*.cpp)
+file(GLOB command_sources CONFIGURE_DEPENDS *.cpp doctor/*.cpp status/*.cpp)
 list(FILTER command_sources EXCLUDE REGEX "/(test_[^/]*|terminal.cpp)$")
 add_executable(wharf-command ${command_sources})
 set_target_properties(wharf-command PROPERTIES OUTPUT_NAME wharf)
@@ -34,7 +34,7 @@ if(WHARF_BUILD_TESTS)
   set_target_properties(wharf-command-faults PROPERTIES CXX_VISIBILITY_PRESET default)
   foreach(part rows words stops transfer columns objects renames other_files endless
                orders peers status maintenance neighbours full still_full
-               restored_and_full failing_openers points feed)
+               restored_and_full failing_openers points feed doctor doctor_of_mounts onlooker)
     add_test(NAME command.${part} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/test.sh $<TARGET_FILE:wharf-command> ${part}
                                           $<TARGET_FILE:wharf-command-faults>)
     set_tests_properties(command.${part} PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 300)

@@ -22,6 +22,7 @@ class Program {
   void add_group(const std::string& name, const std::string& summary);  // for commands such as "feed read"
 
   const std::string& path() const { return path_; }
+  bool uses_socket() const { return !no_socket_; }
   Database open(Use use) const;
   void check_output(const std::string& name) const;  // refuses a file of the database
 
@@ -58,6 +59,7 @@ void add_sql_command(Program& program);
 void add_dump_command(Program& program);
 void add_load_command(Program& program);
 void add_status_commands(Program& program);
+void add_doctor_command(Program& program);
 void add_maintenance_commands(Program& program);
 void add_history_commands(Program& program);
 void add_feed_commands(Program& program);

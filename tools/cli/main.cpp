@@ -250,6 +250,7 @@ int main(int argument_count, char** arguments) {
   add_dump_command(program);
   add_load_command(program);
   add_status_commands(program);
+  add_doctor_command(program);
   add_maintenance_commands(program);
   add_history_commands(program);
   add_feed_commands(program);

@@ -621,6 +621,63 @@ test_status() {
   exits 0 'still needs its log' cat third
 }
 
+test_doctor() {
+  exits 1 'Check the path' wharf doctor absent
+  exits 1 'cannot be inspected' wharf doctor absent/db
+  [[ ! -e absent ]] || fail "it created a database"
+  seq 10000 >letter
+  exits 1 'PROBLEM  opening: ' wharf doctor letter
+  grep -q ' room: ' said
+  grep -q ' descriptors: ' said
+  wharf put db t k v
+  sha256sum db letter >sums
+  exits 0 'Trouble: none found' wharf doctor db
+  exits 0 'WARNING  descriptors: The nearest to its limit is this command' prlimit --nofile=50 "$command_path" doctor db
+  sha256sum --check --quiet sums
+
+  WHARF_LABEL=cramped "$command_path" watch db 2>started &
+  until_file_has started watching
+  prlimit --pid $! --nofile=50 --fsize=100000000 --nproc=10 --as=1000000 --data=1000000
+  exits 0 'Other handles: 1' wharf doctor db
+  for limit in descriptors 'file size' threads 'address space' memory; do
+    grep -q "^WARNING  $limit: The nearest to its limit is \"cramped\" wharf\[$!\]" said
+  done
+  kill -KILL $!
+  wait $! || true
+  exits 0 'Other handles: 0' wharf doctor db
+}
+
+test_doctor_of_mounts() {
+  mkdir disk layers empty
+  unshare --map-root-user --mount mount -t overlay -o lowerdir=disk:empty none layers || exit 77
+  # shellcheck disable=SC2016
+  exits 1 'PROBLEM  room: Only 0' unshare --map-root-user --mount sh -ec '
+    mount -t tmpfs -o size=40m none disk
+    "$0" put disk/db t k v
+    cat /dev/zero >disk/other || "$0" doctor disk/db' "$command_path"
+  grep -q 'WARNING  file system: It is in memory' said
+  wharf put disk/db t k v
+  # shellcheck disable=SC2016
+  exits 0 'WARNING  file system: It is an overlay' unshare --map-root-user --mount sh -ec '
+    mount -t overlay -o lowerdir=disk:empty none layers
+    "$0" doctor layers/db' "$command_path"
+}
+
+# With no write access, the counters that it has are its own zeros.
+test_onlooker() {
+  mkdir disk
+  unshare --map-root-user --mount mount --bind -o ro disk disk || exit 77
+  wharf put disk/db t k v
+  for format in --tables --json --prometheus; do
+    # shellcheck disable=SC2016
+    exits 0 cannot_see unshare --map-root-user --mount sh -ec '
+      mount --bind -o ro disk disk
+      "$0" stat disk/db "$1"' "$command_path" $format
+    grep -q 'main.file' said
+    if grep -iE 'flush|conflict|handles|processes|transactions|errors' said; then exit 1; fi
+  done
+}
+
 test_maintenance() {
   wharf put tidy t k v
   echo rows >tidy-commits

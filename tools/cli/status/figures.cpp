@@ -1,3 +1,4 @@
+#include <algorithm>
 #include <array>
 
 #include "status/status.h"
@@ -42,10 +43,19 @@ constexpr auto all_figures = std::to_array<Figure>({
     {"background_errors", "Errors in work that no caller waits for", &Stats::background_errors, true},
 });
 
+constexpr std::array shown_by_the_files = {
+    &Stats::ordered,    &Stats::durable,       &Stats::confirmed,       &Stats::horizon,
+    &Stats::generation, &Stats::backlog_bytes, &Stats::main_file_bytes, &Stats::log_file_bytes};
+
 }  // namespace
 
-std::span<const Figure> figures() {
-  return all_figures;
+std::vector<Figure> figures(const Status& status) {
+  std::vector<Figure> known;
+  for (const Figure& figure : all_figures) {
+    if (status.sees_writers || std::ranges::count(shown_by_the_files, figure.field) != 0)
+      known.push_back(figure);
+  }
+  return known;
 }
 
 std::string Figure::full_name() const {
@@ -54,6 +64,8 @@ std::string Figure::full_name() const {
 
 Status look_at(Database& database, std::optional<Counting> tables) {
   Status status{database.stats(), diagnose(database), {}};
+  status.sees_writers =
+      std::ranges::count(status.diagnosis.troubles, std::string("cannot_see"), &Trouble::cause) == 0;
   std::erase_if(status.diagnosis.handles,
                 [&](const Attachment& one) { return one.number == status.diagnosis.own_handle; });
   if (tables) status.tables = table_sizes(database, *tables);

@@ -33,10 +33,15 @@ Json json_of(const Field& field) {
 
 std::string as_json(const Status& status) {
   Json all;
-  for (const Figure& figure : figures()) {
+  for (const Figure& figure : figures(status)) {
     const uint64_t value = status.stats.*figure.field;
     all[figure.full_name()] =
         figure.unit == Figure::nanoseconds ? Json(static_cast<double>(value) / 1e9) : Json(value);
+  }
+  if (status.tables) all["tables"] = json_of(*status.tables);
+  if (!status.sees_writers) {
+    all["diagnosis"]["troubles"] = json_of(status.diagnosis.troubles);
+    return all.dump(2) + "\n";
   }
   all["processes"] = Json::array();
   for (const Attachment& one : status.diagnosis.handles) {
@@ -55,7 +60,6 @@ std::string as_json(const Status& status) {
   }
   all["diagnosis"] = json_of(status.diagnosis);
   for (const char* given_above : {"handles", "own_handle"}) all["diagnosis"].erase(given_above);
-  if (status.tables) all["tables"] = json_of(*status.tables);
   return all.dump(2) + "\n";
 }
 

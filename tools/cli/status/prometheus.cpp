@@ -33,10 +33,13 @@ struct Series : std::map<std::string, double> {
 class Exposition {
  public:
   explicit Exposition(const Status& status) {
-    add_figures(status.stats);
-    add_waits(status.diagnosis);
-    add_handles(status.diagnosis);
-    add_causes(status.diagnosis);
+    add_figures(status);
+    if (status.sees_writers) {
+      add_waits(status.diagnosis);
+      add_handles(status.diagnosis);
+      add_causes(status.diagnosis);
+    }
+    add_troubles(status.diagnosis);
     if (status.tables) add_tables(*status.tables);
   }
 
@@ -53,11 +56,11 @@ class Exposition {
       text += fmt::format("wharf_{}{} {}\n", name, labels.empty() ? "" : "{" + labels + "}", value);
   }
 
-  void add_figures(const Stats& stats) {
-    for (const Figure& figure : figures()) {
+  void add_figures(const Status& status) {
+    for (const Figure& figure : figures(status)) {
       const std::string name = figure.full_name() + (figure.only_grows ? "_total" : "");
       introduce(name, figure.only_grows ? "counter" : "gauge", figure.meaning);
-      const uint64_t value = stats.*figure.field;
+      const uint64_t value = status.stats.*figure.field;
       text += figure.unit == Figure::nanoseconds
                   ? fmt::format("wharf_{} {}\n", name, static_cast<double>(value) / 1e9)
                   : fmt::format("wharf_{} {}\n", name, value);
@@ -105,22 +108,26 @@ class Exposition {
   }
 
   void add_causes(const Diagnosis& diagnosis) {
-    Series conflicts, errors, error_times, troubles;
+    Series conflicts, errors, error_times;
     for (const ConflictSite& site : diagnosis.conflicts)
       conflicts.add(label("table", site.table.value_or("")), site.recent_conflicts);
     for (const RecordedError& error : diagnosis.errors) {
       errors.add(label("name", error.name), error.count);
       error_times.raise(label("name", error.name), seconds_in(error.last_time.time_since_epoch()));
     }
+    add("recent_conflicts", "Conflicts over a table's busiest keys in the last 10 to 20 seconds", conflicts);
+    add("errors_total", "Errors of each name", errors);
+    add("last_error_timestamp_seconds", "When the last error of each name came", error_times);
+  }
+
+  void add_troubles(const Diagnosis& diagnosis) {
+    Series troubles;
     for (const Trouble& trouble : diagnosis.troubles) {
       troubles.raise(label("cause", trouble.cause) +
                          (trouble.table ? "," + label("table", *trouble.table) : "") +
                          (trouble.handle ? "," + labels_of(*trouble.handle) : ""),
                      1);
     }
-    add("recent_conflicts", "Conflicts over a table's busiest keys in the last 10 to 20 seconds", conflicts);
-    add("errors_total", "Errors of each name", errors);
-    add("last_error_timestamp_seconds", "When the last error of each name came", error_times);
     add("trouble", "Present for each thing that is wrong now, or was in the last minute", troubles);
   }
 

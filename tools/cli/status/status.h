@@ -11,6 +11,8 @@ struct Status {
   Stats stats;
   Diagnosis diagnosis;  // without the command's own handle
   std::optional<std::vector<TableSize>> tables;
+  // False without write access. The counts are then this command's own zeros, so no format may print them.
+  bool sees_writers = true;
 };
 
 Status look_at(Database& database, std::optional<Counting> tables = std::nullopt);
@@ -27,7 +29,7 @@ struct Figure {
   Unit unit = count;
 };
 
-std::span<const Figure> figures();
+std::vector<Figure> figures(const Status& status);  // those that it knows
 
 inline double seconds_in(std::chrono::nanoseconds time) {
   return std::chrono::duration<double>(time).count();

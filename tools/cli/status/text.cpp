@@ -248,13 +248,14 @@ std::string troubles_as_text(const Diagnosis& diagnosis) {
 // The troubles come last, where a terminal still shows them.
 std::string as_text(const Status& status) {
   std::string text;
-  for (const Figure& figure : figures()) {
+  for (const Figure& figure : figures(status)) {
     const uint64_t value = status.stats.*figure.field;
     const std::array texts = {std::to_string(value), size_of(value),
                               fmt::format("{:.3f} s", static_cast<double>(value) / 1e9)};
     text += fmt::format("{:<52} {:>14}\n", figure.meaning, texts[figure.unit]);
   }
   if (status.tables) text += tables_text(*status.tables, SIZE_MAX);
+  if (!status.sees_writers) return text + "\n" + troubles_as_text(status.diagnosis);
   return text + handles_text(status.diagnosis.handles, "") + evidence_text(status.diagnosis, rows_in_stat) +
          "\n" + waits_text("Write transactions", status.diagnosis.waits) +
          waits_text("Write transactions in the last 10 to 20 s", status.diagnosis.recent_waits) + "\n" +

@@ -1,0 +1,42 @@
+// The checks of `wharf doctor`. None needs the database to be open, and none changes anything.
+#pragma once
+
+#include <filesystem>
+#include <fstream>
+#include <sstream>
+#include <string>
+#include <vector>
+
+namespace wharf::cli {
+
+struct Finding {
+  // A problem stops the database or endangers its data. A warning may come to that, or slows it.
+  enum Level { fine, unknown, warning, problem };
+
+  Level level;
+  std::string subject;
+  std::string what;
+  std::string advice{};
+};
+
+using Findings = std::vector<Finding>;
+
+struct Process {
+  int id;
+  std::string name;  // for a sentence
+};
+
+// The file need not exist yet. Its directory is judged then.
+void check_storage(const std::filesystem::path& file, Findings& findings);
+void check_limits(const std::vector<Process>& processes, uint64_t main_file_bytes, Findings& findings);
+// Returns whether this process would survive an open. It forks, so it must come before any thread has started.
+[[nodiscard]] bool check_system_calls(bool uses_socket, Findings& findings);
+
+// Empty if the file cannot be read. Sandboxes hide many of the kernel's.
+inline std::string kernel_text(const std::filesystem::path& file) {
+  std::ostringstream text;
+  text << std::ifstream(file).rdbuf();
+  return text.str();
+}
+
+}  // namespace wharf::cli
