@@ -23,6 +23,7 @@ Peers have since been made to dial a lost primary every 5 ms, which was not time
 - The spare of an *only* voter needs no answer. So it went on releasing readers in a later epoch, though all that it sent was dropped. Such a host now has none at work (`spare_of_only_voter`).
 - A spare whose host had rewound told a standby that their histories had parted.
 - The mistake of sending after the ban survived 6,000 seeds, because the relay always told its spare in time. It needed a fault of its own, in which one standby and the spare hear only each other.
+  The spare checks its epoch both before it sends and before it counts an answer. The planted mistake drops both, since no seed of 20,000 notices the loss of the first alone.
 
 The model does not have the spare, nor does the simulator of the real engine. For that reason too, the relay kills its spare before it undoes or appends anything.
 

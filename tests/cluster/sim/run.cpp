@@ -60,7 +60,11 @@ class Run {
     if (focus_of(seed) == Focus::elections) focus_on({&Run::depose, &Run::raise_epoch});
     if (focus_of(seed) == Focus::old_disks) focus_on({&Run::depose, &Run::put_back_disk});
     if (focus_of(seed) == Focus::restores) focus_on({&Run::depose, &Run::restore});
+    hands_over_ = focus_of(seed) == Focus::spares && seed / 8 % 2 == 0;
     if (focus_of(seed) == Focus::spares) focus_on({&Run::pause_relay, &Run::restore, &Run::leave_with_spare});
+    if (!hands_over_) return;
+    focus_on({&Run::leave_with_spare});
+    ambush_odds_ = 0;
   }
 
   Counts finish() {
@@ -303,7 +307,18 @@ class Run {
       host.reaches_etcd = true;
       world_.kill_spare(*primary);
     });
-    return raise_epoch(host);
+    if (!hands_over_) return raise_epoch(host);
+    for (auto& [name, heir] : world_.hosts) {
+      if (&heir != &host && &heir != primary && switch_primary(heir)) deafen_once_open(*primary, name);
+    }
+    return true;
+  }
+
+  // The heir then confirms a commit of which the old primary's readers know nothing.
+  void deafen_once_open(Host& old_primary, const Name& heir) {
+    if (!old_primary.spare_is_unanswered) return;
+    if (world_.record().opener == heir) return deafen(old_primary, heir, 300ms);
+    world_.after(1ms, [this, &old_primary, heir] { deafen_once_open(old_primary, heir); });
   }
 
   bool switch_primary(Host& host) {
@@ -407,6 +422,7 @@ class Run {
   Time fault_gap_max_{};
   Time client_gap_max_{};
   uint64_t ambush_odds_ = 0;
+  bool hands_over_ = false;  // when it leaves a host with a spare
   bool is_mended_ = false;
   Host* forgetful_ = nullptr;
   std::multiset<const Host*> images_;  // a restored host counts as having forgotten since its image was taken
