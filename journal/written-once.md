@@ -31,7 +31,15 @@ A database with standbys or an archive still logs everything. Shipping images be
 | sorted values of 1 MB | 45 | 561 | 247 |
 | random values of 100 KB, 2 MB to a commit | 58 | 113 | 190 |
 
-Reading large values still takes about three times LMDB's time. In a profile, two copies and the checksum of each page are most of the engine's share. Nothing was tried.
+On an idle guest, three runs of 0.4 to 0.6 GB in turn with LMDB gave these. The gateway's 40 GB had not loaded when its one run was ended after 65 s.
+
+| | Wharf | LMDB |
+|---|---|---|
+| sorted rows of 200 bytes | 729; 497; 616 | 482; 436; 505 |
+| sorted values of 1 MB | 809; 936; 882 | 683; 750; 778 |
+| random values of 100 KB, 2 MB to a commit | 236; 285; 312 | 472; 488; 603 |
+
+Reading large values still takes 2.6 to 4.5 times LMDB's time. In a profile, two copies and the checksum of each page are most of the engine's share. Nothing was tried.
 
 Power was cut 126 times on ext4 and XFS, during reloads of 20 MB and overwrites of 6 MB. Everything that was acknowledged was there, `check` passed each time, and the file ended at 56 MB.
 
