@@ -21,11 +21,12 @@ Nanos Throttle::delay() const {
 }
 
 // A checkpoint that ends meanwhile shortens the wait.
-void Throttle::before_commit(const Deadline& deadline) {
+void Throttle::before_commit(const Deadline& deadline, diag::Stopwatch& stopwatch) {
   if (!std::exchange(owes_delay_, false)) return;
   Nanos wanted = delay();
   if (wanted == 0) return;
   reached("commit.throttled");
+  const diag::InPhase phase(stopwatch, diag::Phase::log_room);
   wanted = deadline.nap(wanted);
   const Nanos began = platform::now();
   for (Nanos waited = 0; waited < wanted; waited = platform::now() - began) {

@@ -5,6 +5,7 @@
 // has called for a checkpoint by then. So a first commit is not delayed, and neither is a retry.
 #pragma once
 
+#include "diag/stopwatch.h"
 #include "log/log.h"
 #include "shared/deadline.h"
 
@@ -14,7 +15,7 @@ class Throttle {
  public:
   explicit Throttle(const Log& log) : log_(log) {}
 
-  void before_commit(const Deadline& deadline);
+  void before_commit(const Deadline& deadline, diag::Stopwatch& stopwatch);
   void after_commit(uint64_t record_bytes);
 
  private:

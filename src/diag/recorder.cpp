@@ -13,6 +13,7 @@ namespace {
 
 constexpr size_t early_errors_max = 16;
 constexpr size_t deferred_waits_max = 256;
+constexpr Nanos deferred_group_time = 100 * platform::microsecond;
 constexpr int line_length_max = 64;
 
 void count_error(State& state, std::string_view name, const ErrorNote& note) {
@@ -119,15 +120,20 @@ void Recorder::record_for_caller(const Error& error) const noexcept {
   }
 }
 
-// Past the limit, commits count as if they were the last that was kept.
+// Commits in quick succession count as if each were the first of them, which is wrong by deferred_group_time at most.
+// Otherwise settling them would keep the mutex from a fast writer. So do all commits past the limit.
 void Recorder::defer(const DeferredWait& wait) const noexcept {
   const std::lock_guard lock(own_->mutex);
-  if (own_->deferred.size() < deferred_waits_max) {
-    unrecorded("it costs only a count", [&] { own_->deferred.push_back(wait); });
-  } else {
-    own_->deferred.back().position = wait.position;
-    own_->deferred.back().commits += wait.commits;
+  if (std::vector<DeferredWait>& kept = own_->deferred; !kept.empty()) {
+    DeferredWait& last = kept.back();
+    const bool is_alike = wait.deferred_at - std::min(last.began_at, wait.began_at) < deferred_group_time;
+    if (is_alike || kept.size() == deferred_waits_max) {
+      last.position = std::max(last.position, wait.position);
+      last.commits += wait.commits;
+      return;
+    }
   }
+  unrecorded("it costs only a count", [&] { own_->deferred.push_back(wait); });
   own_->has_deferred = true;
 }
 

@@ -16,6 +16,7 @@ uint64_t state_bytes();
 // Commits whose caller did not wait for them to be durable.
 struct DeferredWait {
   uint64_t position;
+  Nanos began_at;
   Nanos deferred_at;
   uint64_t commits;
   uint32_t slot;

@@ -23,9 +23,11 @@ Stopwatch::Stopwatch(const Recorder& recorder, uint32_t slot)
 void Stopwatch::begin_attempt(Nanos now) noexcept {
   if (is_running()) return enter(Phase::body, now);
   run_ = {.began_at = now, .phase_began_at = now};
-  for (Counter* word : {&activity_.is_large, &activity_.is_exclusive, &activity_.conflicts, &activity_.rows,
-                        &activity_.bytes})
-    word->set(0);
+  activity_.is_large.set(0);
+  activity_.is_exclusive.set(0);
+  activity_.conflicts.set(0);
+  activity_.rows.set(0);
+  activity_.bytes.set(0);
   activity_.phase.set(index_of(Phase::body));
   activity_.phase_began_at.set(recorder_.host_time(now));
   activity_.began_at.set(recorder_.host_time(now));
@@ -124,11 +126,12 @@ void Stopwatch::finish(uint32_t commits) noexcept {
 
 void Stopwatch::finish_deferred(uint32_t commits, uint64_t position) noexcept {
   if (!is_running()) return;
+  const Nanos began_at = run_.began_at;
   const Nanos now = end(commits);
   if (commits == 0) return;
   activity_.deferred_at.set(recorder_.host_time(now));
   activity_.deferred_position.set(position);
-  recorder_.defer({position, now, commits, slot_, run_.times});
+  recorder_.defer({position, began_at, now, commits, slot_, run_.times});
 }
 
 void Stopwatch::give_up() noexcept {

@@ -11,6 +11,7 @@ void WaitState::add(uint32_t slot, const PhaseTimes& times, uint64_t count, Host
     mark(period);
   Shard& shard = shards_[slot % shards_.size()];
   Nanos whole = 0;
+#pragma GCC unroll 16  // most phases are empty, so the loop itself was most of the cost
   for (size_t phase = 0; phase < times.size(); ++phase) {
     whole += times[phase];
     if (times[phase] >= platform::microsecond / 2)

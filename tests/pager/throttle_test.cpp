@@ -7,6 +7,7 @@
 #include "pager/pager.h"
 #include "platform/instrumented/hooks.h"
 #include "support/temp_dir.h"
+#include "wharf/diagnostics.h"
 
 namespace wharf {
 namespace {
@@ -60,6 +61,14 @@ TEST_F(Throttling, AFirstCommitIsNotDelayed) {
   EXPECT_EQ(delays_, 0);
   commit(*newcomer);
   EXPECT_EQ(delays_, 1);
+}
+
+TEST_F(Throttling, ADelayCountsAsAWaitForRoomInTheLog) {
+  diag::Stopwatch& stopwatch = filler().committer().stopwatch();
+  stopwatch.begin_attempt(platform::now());
+  for (int commits = 0; commits < 20; ++commits) commit(filler());
+  stopwatch.finish(1);
+  EXPECT_GT(pager().diagnose().waits.phases.at(diag::index_of(diag::Phase::log_room)).time.count(), 0);
 }
 
 TEST_F(Throttling, ACommitIsDelayedOnceHoweverOftenItIsTried) {
