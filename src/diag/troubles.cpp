@@ -16,10 +16,12 @@ constexpr Duration remembered_for = 60s;
 constexpr Duration stuck_after = 1s;
 constexpr Duration harmful_hold_up = 100ms;
 constexpr Duration slow_mean_wait = 50ms;
-constexpr Duration old_snapshot_age = 10s;
+// A healthy service has reports that keep a snapshot for a minute.
+constexpr Duration old_snapshot_age = 2min;
+constexpr uint64_t costly_snapshot_bytes = uint64_t{4} << 30;  // a quarter of the default limit
 constexpr Duration large_and_long = 250ms;
 constexpr uint64_t hot_conflicts_min = 50;
-constexpr uint64_t hot_share = 20;  // one conflict in so many commits
+constexpr uint64_t hot_share = 50;  // one conflict in so many commits
 constexpr int culprits_max = 3;     // for one cause
 
 std::string time_text(Duration time) {
@@ -242,12 +244,15 @@ class Detective {
 
   void old_snapshots() {
     for (const Attachment& one : seen_.handles) {
-      if (one.oldest_snapshot_age < old_snapshot_age || one.oldest_snapshot >= ordered_) continue;
+      const bool is_costly = one.retained_bytes >= costly_snapshot_bytes;
+      if ((one.oldest_snapshot_age < old_snapshot_age && !is_costly) || one.oldest_snapshot >= ordered_)
+        continue;
       // A writer keeps its snapshot while it waits for another, and is not to blame for that.
       const bool is_a_writers = std::ranges::any_of(seen_.transactions, [&](const OpenTransaction& writer) {
         return writer.handle.number == one.number && writer.age + stuck_after >= one.oldest_snapshot_age;
       });
       if (is_a_writers) continue;
+      std::erase(accused_, one.number);  // whatever else it did, it did in another transaction
       accuse(
           one, "old_snapshot",
           concat("A snapshot has been open for ", time_text(one.oldest_snapshot_age), ", and keeps ",

@@ -157,17 +157,35 @@ TEST_F(Diagnostics, AnOldSnapshotIsATroubleOnlyOnceOthersCommit) {
   Database reader = open_as("report");
   const Snapshot forgotten = reader.snapshot();
   std::this_thread::sleep_for(2ms);
-  const auto blamed_a_minute_later = [&] {
+  const auto blamed_after = [&](std::chrono::seconds time, uint64_t retained_bytes = 0) {
     Diagnosis seen = diagnose(db());
-    seen.handles.at(0).oldest_snapshot_age += 1min;
+    seen.handles.at(0).oldest_snapshot_age += time;
+    seen.handles.at(0).retained_bytes = retained_bytes;
+    // Another fault of the same handle must not hide it.
+    seen.slow_transactions.push_back({.handle = seen.handles.at(0), .time = seen.time, .longest_body = 2s});
     for (const Trouble& trouble : diag::find_troubles(seen, db().stats().ordered)) {
       if (trouble.cause == "old_snapshot") return trouble.handle.value().label;
     }
     return std::string();
   };
-  EXPECT_EQ(blamed_a_minute_later(), "");
+  EXPECT_EQ(blamed_after(2min), "");
   put("key", "");
-  EXPECT_EQ(blamed_a_minute_later(), "report");
+  EXPECT_EQ(blamed_after(2min), "report");
+  EXPECT_EQ(blamed_after(20s, uint64_t{5} << 30), "report");
+  EXPECT_EQ(blamed_after(1min), "");  // as a healthy report takes
+}
+
+TEST_F(Diagnostics, QuickDeferredCommitsDoNotTakeOnTheTimeOfASlowOneBeforeThem) {
+  const diag::Recorder& recorder = recorder_of(db());
+  const CommitWaits before = diagnose(db()).waits;
+  const uint64_t position = UINT64_MAX;  // which no flush settles
+  const platform::Nanos now = platform::now();
+  for (const platform::Nanos body : {platform::second, platform::microsecond, platform::microsecond})
+    recorder.defer({position, now - body, now, 1, 0, {body}});
+  recorder.settle_deferred(position);
+  const CommitWaits after = diagnose(db()).waits;
+  EXPECT_EQ(after.count - before.count, 3);
+  EXPECT_EQ(time_in(after, "body") - time_in(before, "body"), 1s + 2us);
 }
 
 TEST_F(Diagnostics, ADeferredCommitsWaitLastsUntilItIsDurable) {

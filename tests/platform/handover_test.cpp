@@ -410,6 +410,13 @@ TEST_F(Handing, ASandboxThatOnlyRefusesSocketsNeedsNoOption) {
   EXPECT_TRUE(Child([&] { forbid(), expect_to_join(); }).succeeds());
 }
 
+TEST_F(Handing, ASandboxThatRefusesUnameCostsOnlyTheHostName) {
+  EXPECT_TRUE(Child([&] {
+                ASSERT_TRUE(filter_calls({SYS_uname}, SECCOMP_RET_ERRNO | EPERM));
+                EXPECT_EQ(open().attachments().at(0).host, "");
+              }).succeeds());
+}
+
 TEST_F(Handing, ASandboxThatForbidsSharedMemoryIsNamed) {
   EXPECT_TRUE(Child([&] {
                 ASSERT_TRUE(filter_calls({SYS_memfd_create}, SECCOMP_RET_ERRNO | EPERM));

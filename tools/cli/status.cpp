@@ -38,12 +38,12 @@ void draw(std::string_view screen) {
   print("\x1b[H\x1b[2J\x1b[?7l{}\x1b[?7h", screen);
 }
 
-// Or its zeros would pass for an idle database's.
+// For whoever sends the output to a file, and would not notice what it lacks.
 void warn_if_onlooker(Database& database) {
   if (database.attachments().front().roles != std::vector<std::string>{"onlooker"}) return;
   std::fputs(
       "wharf: with no write access this is an onlooker, which cannot see the writers; "
-      "only the positions and sizes below are the database's\n",
+      "it gives only the positions and sizes\n",
       stderr);
 }
 

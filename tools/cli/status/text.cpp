@@ -263,6 +263,7 @@ std::string as_text(const Status& status) {
 }
 
 std::string as_screen(const Status& before, const Status& now, double seconds) {
+  if (!now.sees_writers) return as_text(now);
   return rates_text(before.stats, now.stats, seconds) + "\n" +
          waits_text("Write transactions since the last screen",
                     waits_between(before.diagnosis.waits, now.diagnosis.waits)) +
