@@ -33,6 +33,10 @@ class LongReader : public Bank {
   void expect_old_versions_to_make_room(Database& database) const {
     database.table("another");
     database.checkpoint();
+    expect_old_versions_gone_and_their_room_reused(database);
+  }
+
+  void expect_old_versions_gone_and_their_room_reused(Database& database) const {
     EXPECT_EQ(database.stats().retained_bytes, 0);
     // The file's length also has the room for whatever was in the log, which depends on the timing.
     const Pager witness(path_, options_);
@@ -120,10 +124,9 @@ TEST_F(LongReader, ItsSpaceIsGivenBackAfterEveryoneIsKilled) {
   everyone.kill();
   Database database = open();
   EXPECT_EQ(database.snapshot().get(database.table("bulky"), "0"), std::string(200, 'b'));
-  // Else the next commit may start a sweep, which would keep a page for that commit's own snapshot.
+  // No commit comes first: a sweep that the recovery has set off could rightly keep a page for that commit's own snapshot.
   database.checkpoint();
-  EXPECT_EQ(database.stats().retained_bytes, 0);
-  expect_old_versions_to_make_room(database);
+  expect_old_versions_gone_and_their_room_reused(database);
 }
 
 // Ten leak for each checkpoint, and each needs a version of every page.
