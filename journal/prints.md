@@ -73,6 +73,8 @@ The code takes one in 61.
 | 32, Zipf | 15,437 | 11,840 | 0.77 | 20,776 | 12,549 | 0.60 |
 | 32, uniform | 13,527 | 11,027 | 0.82 | 17,214 | 9,507 | 0.55 |
 
+On commit 7c427aa7, 32 readers at S=4 made 0.76 and 0.80 of LMDB's rates.
+
 So the aim is missed. A lone reader spends such a run making prints, as most of its uniform gets are the first of their leaf. With 32 the median get takes 0.4 µs longer than LMDB's. I take that to be the lowest branches, which
 each process caches for itself, where LMDB's readers share them in the processor's last cache.
 

@@ -49,6 +49,17 @@ A pipeline made 375,000 for 55 s at S=2. These were not run in turn with an olde
 Beside a transaction of 100 MB, the billing workers' p99 rose from 1.1 to 14.9 ms, though no sync took over 2. The log was still growing, and the chunks used its zeros faster than the thread wrote them.
 Now a chunk that has company first writes zeros until three quarters of a segment lie ahead. In one run each on a busy machine, commits waited for zeros 311 times without that, while the log grew by 420 MB, and 11 times with it, in 210 MB.
 
+The bystanders' p99 in ms, before and during each, at 25,000 commits a second and S=4 on idle guests. Each column is one run, on a growing log, and other changes lie between the two.
+
+| | without that change | with it |
+|---|--:|--:|
+| a transaction of 100 MB | 1.1; 14.9 | 1.1; 4.3 |
+| one of 10,000 keys | 1.4; 2.3 | 1.3; 8.7, just after the backup |
+| a backup | | 1.5; 3.6 |
+| the first 5 s of a compaction | | 1.6; 1.4 |
+
+So only compaction stays within twice. The 100 MB transaction took 0.91 s against 0.59, and those who conflict with it wait that long. I did not find why the one of 10,000 keys did worse; its chunks' zeros may be the cause.
+
 ## The interfaces
 
 Processor time in µs on tmpfs, on a busy machine: the best of four spells of 0.2 s. Keys are like URLs, and drawn evenly. Each cell is for a call in a transaction of its own, and then for one of a hundred.
