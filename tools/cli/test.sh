@@ -636,14 +636,18 @@ test_doctor() {
   sha256sum --check --quiet sums
 
   WHARF_LABEL=cramped "$command_path" watch db 2>started &
+  local cramped=$!
   until_file_has started watching
-  prlimit --pid $! --nofile=50 --fsize=100000000 --nproc=10 --as=1000000 --data=1000000
+  local size_kib data_kib
+  read -r size_kib data_kib < <(awk '/^Vm(Size|Data):/ { print $2 }' "/proc/$cramped/status" | xargs)
+  prlimit --pid "$cramped" --nofile=50 --fsize=100000000 --nproc=10 \
+    --as=$(((size_kib + 10000000) << 10)) --data=$(((data_kib + 40000) << 10))
   exits 0 'Other handles: 1' wharf doctor db
   for limit in descriptors 'file size' threads 'address space' memory; do
-    grep -q "^WARNING  $limit: The nearest to its limit is \"cramped\" wharf\[$!\]" said
+    grep -q "^WARNING  $limit: The nearest to its limit is \"cramped\" wharf\[$cramped\]" said
   done
-  kill -KILL $!
-  wait $! || true
+  kill -KILL "$cramped"
+  wait "$cramped" || true
   exits 0 'Other handles: 0' wharf doctor db
 }
 
