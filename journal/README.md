@@ -1,0 +1,188 @@
+# The journal
+
+Each entry records one decision: the problem, the options that were tried, their numbers, and what failed. An entry describes the code as it was
+then, so go by [the manual](../README.md#documents) for how Wharf works today. [The glossary](../docs/glossary.md) defines the terms.
+
+[bugs/](bugs) has a short file for each bug, named for its symptom, with its cause and what was done about it. [known-issues.md](../docs/known-issues.md) lists those that are open.
+
+## The whole design
+
+| entry | about |
+|---|---|
+| [library-not-cluster](library-not-cluster.md) | Why Wharf is a library on one host |
+| [prior-art](prior-art.md) | What was taken from other engines, and what was not |
+| [plain-protocol](plain-protocol.md) | Laying the code out so that the protocol can be read |
+| [format-2](format-2.md) | The design of format 2, before it was built |
+| [building-format-2](building-format-2.md) | Where building it showed that design to be wrong |
+| [format-3](format-3.md) | Why format 3 shuts older releases out |
+| [upgrade](upgrade.md) | Upgrading, restoring and salvaging files of format 1 |
+
+## Transactions
+
+| entry | about |
+|---|---|
+| [validation](validation.md) | Checking a transaction's reads, by leaf and then by value |
+| [contention](contention.md) | Giving a slow transaction priority, so that it does not starve |
+| [catching-up](catching-up.md) | Making every call end, with one deadline |
+| [large-transactions](large-transactions.md) | Committing gigabytes without holding up small commits |
+| [building-aside](building-aside.md) | One way to write much data, in place of six |
+| [written-once](written-once.md) | Writing loads and large values past the log |
+| [outcomes](outcomes.md) | Commits that nobody saw finish |
+| [one-history](one-history.md) | Naming commits, so that a restored copy confirms none that it lacks |
+| [feed](feed.md) | How the feed of changes is stored |
+
+## Ordering commits
+
+| entry | about |
+|---|---|
+| [commit-path](commit-path.md) | What limited the first engine's rate |
+| [turn](turn.md) | The cost of a transaction until it has its place in the order |
+| [takeover-timing](takeover-timing.md) | How long to wait for a process that may have stopped |
+| [batched-commits](batched-commits.md) | Whether one process should apply the others' writes |
+| [several-in-one-turn](several-in-one-turn.md) | Ordering several transactions at once |
+| [turn-budget](turn-budget.md) | What is left in a turn, and what the feed adds to it |
+| [crowds](crowds.md) | File locks with hundreds of processes |
+
+## The log and its flushes
+
+| entry | about |
+|---|---|
+| [log-records](log-records.md) | Logging ranges of bytes, and ordering records |
+| [log-bytes](log-bytes.md) | The last changes to records before format 2 |
+| [two-copies-of-the-log](two-copies-of-the-log.md) | Surviving a damaged record, with one sync for each flush |
+| [zeroed-log](zeroed-log.md) | Why records go only to blocks that were zeroed |
+| [page-index](page-index.md) | Finding a page's newest change through a fixed hash table |
+| [flush-cycle](flush-cycle.md) | Who flushes, and when |
+| [flush-budget](flush-budget.md) | Where a commit's wait goes, with two copies of the log |
+| [gathering](gathering.md) | Sharing each flush of a slow disk |
+| [capped-disks](capped-disks.md) | Staying under a cloud volume's cap on requests |
+| [limited-writers](limited-writers.md) | Keeping one writer's I/O limit from slowing the others |
+
+## The slowest commits
+
+| entry | about |
+|---|---|
+| [tail](tail.md) | Where the slowest commits spend their time |
+| [stalls](stalls.md) | Background work that stalls commits |
+| [awake-cores](awake-cores.md) | The cost of waking a halted core |
+| [busy-cores](busy-cores.md) | Waiting when every core is busy |
+| [load-requests](load-requests.md) | How the first writing of a file decides its p99 |
+
+## Checkpoints and the main file
+
+| entry | about |
+|---|---|
+| [checkpoint-plan](checkpoint-plan.md) | What a checkpoint writes, and how fast |
+| [checkpoints-out-of-place](checkpoints-out-of-place.md) | Why checkpoints write to free blocks |
+| [sheets](sheets.md) | Storing the root, the map and the free blocks as trees |
+| [trays](trays.md) | Storing sparse changes to a very large file |
+| [mirrors](mirrors.md) | Keeping further copies of the catalogue |
+| [sweeps-that-get-somewhere](sweeps-that-get-somewhere.md) | Checkpoints that keep their progress |
+| [sweeps-beyond-memory](sweeps-beyond-memory.md) | Checkpoints when the data is larger than memory |
+| [slow-disk](slow-disk.md) | Checkpoints on a slow disk |
+| [damage-in-checkpoints](damage-in-checkpoints.md) | What a checkpoint does when it meets damage |
+| [retention](retention.md) | Keeping old versions for long readers |
+| [old-versions](old-versions.md) | Where those versions lie in the main file |
+| [room-on-a-full-disk](room-on-a-full-disk.md) | Going on when the disk is full |
+| [spare-for-a-full-disk](spare-for-a-full-disk.md) | Opening a closed database on a full disk |
+
+## Trees and reads
+
+| entry | about |
+|---|---|
+| [page-size](page-size.md) | The size of a page |
+| [node-layout](node-layout.md) | The layout of a tree's nodes |
+| [split-policy](split-policy.md) | When nodes split and merge |
+| [free-space](free-space.md) | Free pages and large values |
+| [main-file-reads](main-file-reads.md) | Reading with `pread`, a mapping, or both |
+| [point-reads](point-reads.md) | Where a get's time goes |
+| [aged-reads](aged-reads.md) | Reading a file that has taken many changes |
+| [prints](prints.md) | Verifying only the part of a page that a get needs |
+
+## Sharing the files
+
+| entry | about |
+|---|---|
+| [open-and-close](open-and-close.md) | Opening and closing without excluding anyone |
+| [header-marks](header-marks.md) | Marking a file as closed or in use |
+| [short-and-small](short-and-small.md) | The cost of short-lived programs and small databases |
+| [side-files](side-files.md) | Where the side files lie, and how they are removed |
+| [four-rules-on-rights](four-rules-on-rights.md) | Who may read and write each file |
+| [shared-memory-in-a-file](shared-memory-in-a-file.md) | The shared memory as a file, which the next entry replaces |
+| [real-memory](real-memory.md) | The shared memory as real memory |
+| [snapshots-by-lock](snapshots-by-lock.md) | Making a snapshot known without storing to memory |
+| [readers-without-write-access](readers-without-write-access.md) | Reading beside writers with no write access |
+
+## Looking after a database
+
+| entry | about |
+|---|---|
+| [backup](backup.md) | What pages' stamps can tell a backup or a watcher |
+| [increments](increments.md) | Incremental backups that read only what changed |
+| [archive](archive.md) | Restoring any moment |
+| [verify-and-dumps](verify-and-dumps.md) | What `verify` and `load` accept |
+| [load-inputs](load-inputs.md) | The formats that `wharf load` reads |
+| [parallel-check](parallel-check.md) | Checking on several cores |
+| [compaction](compaction.md) | Giving space back while others write |
+| [erased-data](erased-data.md) | Clearing the bytes of erased rows |
+| [diagnostics](diagnostics.md) | Showing why commits are slow, and whose doing it is |
+
+## Standbys
+
+| entry | about |
+|---|---|
+| [standbys-protocol](standbys-protocol.md) | The protocol as a state machine |
+| [standby-engine](standby-engine.md) | What the engine does for it |
+| [standbys-relay](standbys-relay.md) | The relay as a program that people run |
+| [standbys-copies](standbys-copies.md) | Copying a database to a standby |
+| [standbys-forgetful-nodes](standbys-forgetful-nodes.md) | Hosts that come back with an old or empty disk |
+| [standbys-old-files](standbys-old-files.md) | Files from before a quorum, put back on one of its hosts |
+| [spare-relay](spare-relay.md) | A paused relay, slow links and a frozen etcd |
+| [quorum-latency](quorum-latency.md) | Where a quorum's commit spends its time |
+| [quorum-on-real-machines](quorum-on-real-machines.md) | A quorum on three machines |
+
+## Interfaces
+
+| entry | about |
+|---|---|
+| [thin-bindings](thin-bindings.md) | Keeping the C and Python layers thin and fast |
+| [callbacks](callbacks.md) | The program's own code in the middle of a call |
+| [event-loops](event-loops.md) | Serving asyncio and Node through one descriptor |
+| [records](records.md) | Typed columns and indexes |
+| [sqlite-vfs](sqlite-vfs.md) | Running SQLite's programs |
+| [sqlite-turn](sqlite-turn.md) | What one turn of SQLite's writer costs |
+| [lmdb-behaviour](lmdb-behaviour.md) | Matching what LMDB does but does not promise |
+| [lmdb-pointers](lmdb-pointers.md) | Keeping LMDB's pointers valid |
+| [lmdb-write-transactions](lmdb-write-transactions.md) | When LMDB's write transactions share flushes |
+| [closing-at-exit](closing-at-exit.md) | Closing the environments that an LMDB program leaves open |
+
+## Testing and measuring
+
+| entry | about |
+|---|---|
+| [simulator](simulator.md) | Running the engine under faults that can be repeated |
+| [standbys-one-simulator](standbys-one-simulator.md) | Simulating the standbys' protocol on the real engine |
+| [torture](torture.md) | Judging real processes from a record of their calls |
+| [planted-bug-that-survived](planted-bug-that-survived.md) | A planted bug that the simulator stopped catching |
+| [masked-planted-bugs](masked-planted-bugs.md) | Planted bugs that format 3 masked |
+| [planted-bugs-near-their-limit](planted-bugs-near-their-limit.md) | Planted bugs that too few seeds catch |
+| [unsteady-tests](unsteady-tests.md) | Finding the tests that fail now and then |
+| [quick-builds](quick-builds.md) | Shortening the build |
+| [measuring](measuring.md) | Measuring many faults in little time |
+| [baseline](baseline.md) | The first commit that ran the main job |
+| [performance-history](performance-history.md) | The figures of earlier commits |
+
+## Checks, and what they found
+
+| entry | about |
+|---|---|
+| [bugs](bugs.md) | A numbered table of faults in the engine |
+| [review](review.md) | Reading the engine for what the simulator cannot see |
+| [audit](audit.md) | Whether loosened tests hid bugs |
+| [system-calls](system-calls.md) | Each system call against its manual page |
+| [promises-against-the-brief](promises-against-the-brief.md) | Where the documents promised too little, or disagreed |
+| [everyday-trouble](everyday-trouble.md) | What people do to a live database's files |
+| [bugs-from-the-search-of-format-3](bugs-from-the-search-of-format-3.md) | The first wide search of format 3 |
+| [scripts-after-format-3](scripts-after-format-3.md) | Old bugs' scripts, run on format 3 |
+| [independent-check-of-0.4](independent-check-of-0.4.md) | Release 0.4 against its promises, on one host |
+| [standbys-independent-check](standbys-independent-check.md) | Standbys against their promises |
