@@ -309,7 +309,7 @@ that it touched has changed. A check of names that was put off is made before th
 
 ## The final check
 
-A model that wrote none of the engine listed the promises of the brief and of [promises.md](../docs/promises.md), and judged the records of
+A model that wrote none of the engine listed the promises of the project's requirements and of [promises.md](../docs/promises.md), and judged the records of
 dd73bec against them. [torture.md](../docs/torture.md#results) has the method; there were 259 cuts. No run failed, and none was repeated.
 *Visitors* are the short-lived processes described [above](#the-first-audit-of-format-2).
 

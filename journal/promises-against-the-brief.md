@@ -1,4 +1,4 @@
-# Where the documents promised less than the brief, or contradicted each other
+# Where the documents promised less than the project's requirements, or contradicted each other
 
 A model that did not write the code listed 26 such places in 0.2.0. This is how each was settled.
 
@@ -10,9 +10,9 @@ A model that did not write the code listed 26 such places in 0.2.0. This is how 
 | 4 | Some transactions read commits that are not durable yet | No bug. Their own commit, and an exception from a body of `update`, wait for what they read. Python's did not, which was [a bug](bugs/python-body-exception-outruns-its-read.md) |
 | 5 | A dead holder that is not noticed within 2 s | Bugs. The [core dump](bugs/crashed-holder-blocks-while-it-dumps-core.md) is fixed; the [raw child](bugs/paused-opener-closer-and-raw-fork.md) is a known issue |
 | 6 | One and a half timeouts, and `outcome_unknown` | No bug. A commit that is ordered cannot be refused, so the only other answers are a wait without end or a false one. Time for chunks and reruns is work, not waiting. Stalls of the disk are a known issue |
-| 7 | A long reader may be ended | No bug: the brief names growth without bound as a failure. Ending one below its limit was [a bug](bugs/snapshots-expire-below-the-limit.md) |
+| 7 | A long reader may be ended | No bug: the requirements name growth without bound as a failure. Ending one below its limit was [a bug](bugs/snapshots-expire-below-the-limit.md) |
 | 8 | What was not measured | The pages say so, and name the commit of each figure |
-| 9 | The database needs `-wal` after a crash | No bug: the brief asks for that log. The README says so |
+| 9 | The database needs `-wal` after a crash | No bug: the requirements ask for that log. The README says so |
 | 10 | Paused processes | The README's first lines and promise 5 link to the exceptions |
 | 11, 14, 15, 23, 24 | Figures that differed: a flush's takeover, when snapshots expire, the log's cap, closed snapshots, a waiter's delay | The pages were out of date |
 | 12, 13 | Long readers, and readers with no write access | Promise 6 names its condition. Such a reader keeping writers out is a known issue |
