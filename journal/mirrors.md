@@ -20,6 +20,8 @@ By arithmetic, a checkpoint that changes the first group writes four to six more
 ## What went wrong
 
 - The simulator found a sweep that failed with `snapshot_expired`. A mirror is read as of its group's floor, and a page that had been placed later passed for an expired one.
+- **An old mirror could roll the catalogue back.** A piece that could not read a tray's leaf changed the line and left the mirror. Once the leaf could be read again, the next piece took that mirror for the newest state.
+  Such a piece now voids the leaf's mirrors. The mark is in the digest, since 0.4 applies any mirror that it can read.
 - A file grew by some 30 KB, and a test's restore then lacked room for its whole reserve, and so took none. It now takes most.
 - The old script of this bug changed every copy of a table's name in the file, mirrors too, so no design could pass it. `Mirrors.OneDamagedBlock…` damages each block in turn.
 

@@ -16,6 +16,11 @@ uint64_t stretch_bit(const Grid& grid, uint32_t place) {
   return uint64_t{1} << (place >> std::countr_zero(groups_per_tray(grid) / 64));
 }
 
+// The digest in the reference of a leaf whose mirrors no longer count.
+uint64_t voided(uint64_t digest) {
+  return digest >> 20 << 20;
+}
+
 bool makes_sense(const SheafRef& sheaf, const Grid& grid) {
   return sheaf.copies.second != 0 && sheaf.slots != 0 && sheaf.slots <= groups_per_tray(grid) &&
          sheaf.bytes > SlotRange::offset(sheaf.slots + 1) && sheaf.bytes <= SheafRef::bytes_max &&
@@ -31,8 +36,11 @@ bool has_group(const Tray& tray, uint32_t group) {
 SoundCopy read_tray_leaf(const platform::File& file, const Grid& grid, const SheetRef& ref, Tray& into) {
   if (!ref.is_stored()) return ref.is_empty() ? SoundCopy::first : SoundCopy::none;
   std::vector<char> bytes(grid.page_bytes);
-  const SoundCopy sound =
-      read_sheet(file, grid, ref.copies, 0, bytes, [&] { return digest_of(bytes) == ref.digest; });
+  uint64_t digest = 0;
+  const SoundCopy sound = read_sheet(file, grid, ref.copies, 0, bytes, [&] {
+    digest = digest_of(bytes);
+    return ref.digest == digest || ref.digest == voided(digest);
+  });
   if (sound == SoundCopy::none) return sound;
   Tray sheaves;
   ByteSpan rest = bytes;
@@ -40,7 +48,8 @@ SoundCopy read_tray_leaf(const platform::File& file, const Grid& grid, const She
     Sheaf& sheaf =
         sheaves.emplace_back(Sheaf{load<SheafRef>(rest.data()), std::vector<uint64_t>(bits_bytes(grid) / 8)});
     if (!makes_sense(sheaf, grid)) return SoundCopy::none;
-    std::memcpy(sheaf.groups.data(), &rest[sizeof(SheafRef)], bits_bytes(grid));
+    if (!sheaf.is_mirror() || ref.digest != voided(digest))
+      std::memcpy(sheaf.groups.data(), &rest[sizeof(SheafRef)], bits_bytes(grid));
     rest = rest.subspan(sizeof(SheafRef) + bits_bytes(grid));
   }
   if (!all_zeros(rest)) return SoundCopy::none;
@@ -71,9 +80,17 @@ TrayAsRead read_tray(const platform::File& file, const Grid& grid,
 TrayAsRead& Trays::load(uint32_t number) {
   if (const auto found = trays_.find(number); found != trays_.end()) return found->second;
   const uint64_t leaf = uint64_t{number} * leaves_per_tray;
-  TrayAsRead read =
-      read_tray(source_.file, source_.grid, {tree_.ref_at({0, leaf}), tree_.ref_at({0, leaf + 1})});
+  std::array refs{tree_.ref_at({0, leaf}), tree_.ref_at({0, leaf + 1})};
+  TrayAsRead read = read_tray(source_.file, source_.grid, refs);
   source_.show_progress();
+  for (uint32_t index = 0; index < leaves_per_tray; ++index) {
+    SheetRef& ref = refs[index];
+    if (read.sound[index] != SoundCopy::none || !ref.is_stored() || ref.digest == voided(ref.digest))
+      continue;
+    reached("tray.voids_mirrors");
+    ref.digest = voided(ref.digest);
+    tree_.amend(leaf + index, ref);
+  }
   if (std::ranges::max(read.sound) != SoundCopy::first) source_.note_damage();
   TrayAsRead& kept = trays_[number] = std::move(read);
   if (std::ranges::count(kept.sound, SoundCopy::second) != 0 && source_.mends) note_changed(number);

@@ -6,7 +6,9 @@
 // same root, so no sheaf is ever changed.
 //
 // A sheaf with no stamp is a *mirror*. It has no changes, only whole copies of pages as their lines have them, for readers
-// who find those damaged (checkpoint/mirrors.h). Mirrors come first in the list.
+// who find those damaged (checkpoint/mirrors.h). Mirrors come first in the list. A writer that cannot read a leaf may change
+// the lines that its mirrors copy. So it *voids* them, by a mark in the leaf's reference, or they would bring back old pages
+// if the leaf became readable again.
 //
 // The list lies in two leaves of a tree of sheets. The second is empty as a rule, and is there so that the list can go on
 // while the first cannot be read. In a leaf's reference, `most` is the highest stamp in its sheaves, and `total` has a bit for

@@ -204,6 +204,31 @@ TEST_P(TrayDamage, InBothCopiesServesNoOldRowAndStopsNoCheckpoint) {
   EXPECT_TRUE(rows_in(database) == model_);
 }
 
+// Whether the leaf lists changes too.
+class LeafWithMirrors : public TraysInUse, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(, LeafWithMirrors, testing::Bool());
+
+TEST_P(LeafWithMirrors, ThatComesBackAfterACheckpointBringsNoOldCatalogue) {
+  if (GetParam()) change_and_checkpoint(12);
+  const std::string name = closed_copy();
+  const Copies leaf = tray_blocks(name).front();
+  std::string block(grid_.page_bytes, '\0');
+  open_file(name).read(grid_.offset_of_block(leaf.first), block);
+  for (const uint32_t copy : {leaf.first, leaf.second}) zero(name, copy);
+  Database::open(name, options_).update([](Transaction& transaction) {
+    transaction.put(transaction.create_table("other"), "key", "value");
+  });
+  for (const uint32_t copy : {leaf.first, leaf.second})
+    open_file(name).write(grid_.offset_of_block(copy), block);
+
+  for (int session = 0; session < 3; ++session) {
+    Database database = Database::open(name, options_);
+    EXPECT_TRUE(database.snapshot().find_table("other"));
+    EXPECT_THAT(check(database, {.bytes_per_second = 0}).damage, IsEmpty());
+    database.update([&](Transaction& transaction) { transaction.add(table_, "sessions", 1); });
+  }
+}
+
 // Of the trays' index sheet, or else of the second tray's second leaf.
 class TrayLoss : public TraysInUse, public testing::WithParamInterface<bool> {};
 INSTANTIATE_TEST_SUITE_P(, TrayLoss, testing::Bool());
