@@ -47,6 +47,8 @@ Power was cut 126 times on ext4 and XFS, during reloads of 20 MB and overwrites 
 
 - **Once in the log, always in the log.** A placer made a checkpoint only if the backlog was smaller than the pages in hand. Each refusal lengthened the backlog, so a reload never qualified. It now counts what it has had to log.
 - **A lone loader gave way to itself.** A chunk took any record for another's commit, a root's too. It now goes by commit numbers.
+- **A load of two tables could leave a tree with unwritten pages.** The tables share one queue, so the second may hold pages that the first could not place. The first was recorded as a tree before those were logged,
+  and after a crash the cleanup followed their old contents. All tables are now stored before any is recorded.
 - **A thread for every piece made a test unsteady.** A process that dies just after starting its sixth thread keeps its locks for about 75 ms after `waitpid`, as a plain C program shows. Small pieces now get no thread.
 
 ## Shapes that are still slow

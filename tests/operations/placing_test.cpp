@@ -98,6 +98,35 @@ TEST_F(Placing, ALoaderThatWakesBeforeAWriteHarmsNoLaterLoad) {
   expect_sound(db_);
 }
 
+// The snapshot keeps the pages from being placed, so they are logged late, when another table is being loaded.
+TEST_F(Placing, ALoaderOfTwoTablesThatDiesBetweenThemLeavesNoUnwrittenPageInATree) {
+  load(db_, "t", rows_);
+  const Table second = db_.table("second");
+  const Snapshot old = db_.snapshot();
+  drop("t");
+  for (uint64_t count = 30; count < 400; count += 30) {
+    Child loading([&] {
+      Database database = Database::open(path_, options());
+      BulkLoader loader = database.bulk_load(first_);
+      for (const auto& [key, value] : numbered_rows(100, 1500 + 5 * count)) loader.append(key, value);
+      loader.switch_to(second);
+      for (const auto& [key, value] : numbered_rows(count, 200)) loader.append(key, value);
+      instrumented::on_step([](std::string_view step) {
+        static bool is_synced = false;
+        if (step == "txn.bulk_synced") is_synced = true;
+        if (step == "txn.chunk_ordered" && is_synced) std::_Exit(0);
+      });
+      loader.commit();
+    });
+    ASSERT_TRUE(loading.succeeds());
+    put_rows(db_, "kept", {{"key", key_of(count)}});
+    expect_sound(db_);
+    db_.checkpoint();
+    expect_sound(db_);
+    EXPECT_TRUE(contents_of(db_.snapshot())["first"].empty());
+  }
+}
+
 TEST_F(Placing, TheSpaceOfKilledLoadersIsUsedAgain) {
   for (int round = 0; round < 6; ++round) {
     loader_stopped_at("txn.bulk_synced").reset();

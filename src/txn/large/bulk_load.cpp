@@ -39,12 +39,16 @@ LogPosition BulkLoad::commit() {
     for (const auto& [table, rows] : finished) engine_.cleanup().note_abandoned(workspace_->lane(), rows.id);
     engine_.cleanup().release_abandoned(workspace_->lane());
   });
+  // Through the shared queue, one tree's pages may be pending in another's Aside. So all are stored before any root is
+  // recorded, or whoever frees that tree after a failure would follow what its pages held before.
+  for (auto& [id, tree] : trees_) {
+    tree.root = tree.builder.finish();
+    tree.pages.sync();
+  }
+  reached("txn.bulk_synced");
   for (; !trees_.empty(); trees_.erase(trees_.begin())) {
     auto& [id, tree] = *trees_.begin();
-    const PageId root = tree.builder.finish();
-    tree.pages.sync();
-    reached("txn.bulk_synced");
-    finished.emplace_back(Table{id}, tree.pages.finish_as_tree(root));
+    finished.emplace_back(Table{id}, tree.pages.finish_as_tree(tree.root));
   }
 
   reached("txn.bulk_finished");

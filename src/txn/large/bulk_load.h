@@ -25,6 +25,7 @@ class BulkLoad {
         : pages(engine, lane, Chunker(engine.pager()), 0, images), builder(lane, pages) {}
     Aside pages;
     tree::Builder builder;
+    PageId root = 0;  // once it is built
   };
 
   Engine& engine_;
