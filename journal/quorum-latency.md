@@ -7,7 +7,7 @@ sync sleeping for 110 µs, which made a flush take 210. The runs are bursts on 0
 
 ## The budget
 
-A trace (59bbd338) followed each commit from its ordering to its return, by way of the quicker standby. These are means in µs at 25,000/s, without the slowest 1%.
+A trace (4efd7d73) followed each commit from its ordering to its return, by way of the quicker standby. These are means in µs at 25,000/s, without the slowest 1%.
 
 | | shared: before | awake | modelled: before | awake |
 |---|--:|--:|--:|--:|
@@ -28,7 +28,7 @@ Three guesses were wrong. Commits were already shipped during the primary's sync
 
 The variants took turns every 250 ms within one run for each column. The figures are a commit's mean time in µs.
 
-| 59bbd338 | shared, 25,000/s | saturated | modelled, 25,000/s | saturated | |
+| 4efd7d73 | shared, 25,000/s | saturated | modelled, 25,000/s | saturated | |
 |---|--:|--:|--:|--:|---|
 | before | 1,106 | 1,681 | 854 | 1,142 | |
 | **relays stay awake** | 802 | 1,477 | 519 | 955 | kept, above 10,000 commits/s. A relay already took 0.9 of a core at the peak |
@@ -37,7 +37,7 @@ The variants took turns every 250 ms within one run for each column. The figures
 | awake, and each commit is sent at once | 796 | 1,422 | 528 | 995 | landed in 2effa9e9, and removed: it lost 6% between real machines |
 | that, the resident, and writers that spin from their flush to the confirmation | 753 | 1,230 | 445 | 594 | the best here, but see below |
 
-| 824e82d8; the host was short of processors but for the third column | | | | | |
+| 2539bf7b; the host was short of processors but for the third column | | | | | |
 |---|--:|--:|--:|--:|---|
 | before | 1,671 | 1,692 | 932 | 1,250 | |
 | awake, sending at once | 1,501 | 1,331 | 557 | 1,026 | |
@@ -51,7 +51,7 @@ and a generation's buffers are reused. An append at the log's cap still holds up
 
 ## Figures
 
-Commit ff916cce. Each row has three periods of 2 to 7 s in one run.
+Commit d9d41d26. Each row has three periods of 2 to 7 s in one run.
 
 | | shared disk | modelled disks | limit | target |
 |---|---|---|---|---|
