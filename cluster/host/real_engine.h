@@ -26,6 +26,7 @@ class RealEngine final : public Engine {
   void stop_ringing() { copies_.reset(); }
   // As Replica::await_news. Any thread may call it, once there is a database.
   uint32_t await_news(uint32_t seen, Time longest) const;
+  bool stay_awake(const std::function<bool()>& f) { return replica_ && replica_->stay_awake(f); }
   // Call it about once a second. Throws Error or Refused.
   void tend(const Status& status);
   void note_primary(const std::string& address, uint64_t confirmed_there);

@@ -120,6 +120,7 @@ void Service::run() {
   options_.relay.log("'" + options_.relay.name + "' listens on " + options_.relay.listen);
   put_up_with([&] { enrol_if_due(steady_now()); });
   std::jthread watcher;
+  relay_.stay_awake = [this](const auto& f) { return engine_.stay_awake(f); };
   std::unique_lock lock(mutex_);
   for (Time look_at{}, tend_at{}; !options_.engine.interrupted();) {
     if (!watcher.joinable() && engine_.has_database()) {

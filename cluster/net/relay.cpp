@@ -1,4 +1,6 @@
 #include "net/relay.h"
+#pragma GCC diagnostic ignored "-Wmisleading-indentation" //TR
+#include "../../trace/tr.h" //TR
 
 #include <sys/eventfd.h>
 
@@ -126,6 +128,7 @@ void Relay::wait_for(std::span<pollfd> waits, std::unique_lock<std::mutex>* lock
   const Time tick = is_busy ? Time() : options_.settings.tick();
   const auto milliseconds = static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(tick).count());
   const bool asks_etcd = etcd_ && etcd_->is_asking();
+  if (!is_busy && stay_awake && stay_awake([&] { return poll(waits.data(), waits.size(), 0) > 0; })) return;
   if (lock != nullptr) lock->unlock();
   if (asks_etcd) {
     etcd_->wait(waits, tick);
@@ -208,7 +211,9 @@ void Relay::read(Link& link) {
     if (!message) break;
     if (const auto* refusal = std::get_if<Refusal>(&*message)) link.refusal = refusal->cause;
     if (std::holds_alternative<Append>(*message)) link.refusal.clear();
+uint64_t trn = 0; if (auto* a = std::get_if<Append>(&*message); a && !a->commits.empty()) trc::ev(trc::recv, trc::of_name(options_.name), trn = a->commits.back().point.number); if (auto* a = std::get_if<Ack>(&*message)) trc::ev(trc::ackrecv, trc::of_name(link.peer), a->synced); //TR
     participant_->receive(link.peer, *message, steady_now());
+if (trn) trc::ev(trc::appended, trc::of_name(options_.name), trn); //TR
   }
 }
 
@@ -255,6 +260,7 @@ void Relay::carry_out(const Output& output) {
   for (const auto& each : output.messages) {
     Link* link = link_to(each.first);
     if (link == nullptr) continue;
+if (auto* a = std::get_if<Append>(&each.second); a && !a->commits.empty()) trc::ev(trc::sent, trc::of_name(each.first), a->commits.back().point.number); if (auto* a = std::get_if<Ack>(&each.second)) trc::ev(trc::acksent, trc::of_name(options_.name), a->synced); //TR
     attempt(*link, [&] { link->connection.send(each.second); });
     const auto* refusal = std::get_if<Refusal>(&each.second);
     if (refusal == nullptr || !output.hang_ups.contains(each.first)) continue;

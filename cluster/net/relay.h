@@ -40,6 +40,7 @@ class Relay {
   void turn(std::unique_lock<std::mutex>* lock = nullptr);
   // Deals with a change in the engine. Another thread may call this while it holds that mutex, which saves waking this one.
   void step();
+  std::function<bool(const std::function<bool()>&)> stay_awake;
   // Ends that wait, or the next. Any thread may call this.
   void ring();
   // For a host that had no database.

@@ -26,6 +26,7 @@ class Outcomes {
   [[nodiscard]] bool defer(Ticket ticket);
   void see_through(Ticket ticket);  // the same, however far ahead it is
   void flush_later(LogPosition position) { background_.flush(position); }  // the same, with no ticket
+  void offer() { background_.offer_to_reside(); }
   LogPosition last_deferred() const { return last_deferred_.key(); }
   Ticket last_ticket() const {
     const Pair last = last_deferred_.load();

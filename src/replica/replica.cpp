@@ -1,5 +1,8 @@
 #include "replica/replica.h"
+#pragma GCC diagnostic ignored "-Wmisleading-indentation" //TR
+#include "../../trace/tr.h" //TR
 
+#include "../../trace/tr.h"
 #include "base/hooks.h"
 #include "base/scope_exit.h"
 #include "history/epoch_opener.h"
@@ -57,6 +60,9 @@ struct Replica::Parts {
   CommitLog commits{pager.log()};
   Rewriter rewriter{pager, recorder, commits};
   bool must_sync = true;
+  uint32_t seen = 0;
+  LogPosition seen_end{};
+  bool owes = false;
   platform::Nanos next_note = 0;
   std::vector<Arrival> arrivals;
   std::vector<ForeignEntry> entries;
@@ -160,7 +166,11 @@ void Replica::append(std::span<const Shipped> commits) {
   if (!commits.empty()) parts.notice_reused_numbers(commits.front().place);
   parts.recorder.committer().throttle_relay(bytes, parts.pager.deadline());
 
-  const ScopeExit flush([&]() noexcept { parts.flush_later(); });
+  const ScopeExit flush([&]() noexcept {
+    if (trc::on(4)) { parts.owes = true; return; }
+    if (trc::on(2)) { parts.region->flush.traffic.arrived.waiters.add(commits.size()); parts.pager.outcomes().offer(); }
+    parts.flush_later();
+  });
   const Arrival* arrival = nullptr;
   const Recorder::Build build = [&](Draft& draft) {
     draft.adopt(std::span(parts.entries).subspan(arrival->first_entry, arrival->entry_count));
@@ -223,6 +233,7 @@ void Replica::confirm(CommitNumber number) {
     const std::optional<LoggedCommit> commit = parts.fresh_commits().find(number);
     parts.require(commit.has_value(), "was told to confirm a commit that it does not have");
     parts.node.released.raise({commit->end, number});
+trc::ev(trc::released, trc::of_path(parts.region.path()), number); //TR
     reached("replica.released");
   } else {
     parts.log_confirmed();
@@ -312,6 +323,21 @@ void Replica::note_primary(std::string_view address, CommitNumber confirmed_ther
   }
   node.primary_confirmed.set(confirmed_there);
   node.primary_heard_at.set(platform::now());
+}
+
+bool Replica::stay_awake(const std::function<bool()>& f) {
+  Parts& p = *parts_;
+  if (std::exchange(p.owes, false)) { p.recorder.sync(); return true; }
+  const Spinner spinner(p.region->flush.spin);
+  if (!trc::on(1) || !spinner.is_allowed()) return false;
+  const bool eager = trc::on(8) && p.gate.is_open();
+  return spinner.until([&] {
+    bool news = f();
+    const uint32_t signal = Bell(p.node.relay_bell).signal();
+    news |= std::exchange(p.seen, signal) != signal;
+    if (eager) { const LogPosition end = p.region->log.indexed.load(); news |= std::exchange(p.seen_end, end) != end; }
+    return news;
+  }, 600 * platform::microsecond);
 }
 
 uint32_t Replica::await_news(uint32_t seen, platform::Nanos longest) const {

@@ -114,6 +114,7 @@ class Replica {
   // Sleeps until a flush has begun or ended or a reader has taken a ticket, or for at most `longest`. Pass the last
   // result, or 0. Any thread may call it.
   uint32_t await_news(uint32_t seen, platform::Nanos longest) const;
+  bool stay_awake(const std::function<bool()>& f);
 
  private:
   struct Parts;

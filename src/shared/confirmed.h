@@ -5,6 +5,7 @@
 // On any other node the commit must also have been *released* by the relay. What follows is the *tail*.
 #pragma once
 
+#include "../../trace/tr.h"
 #include "shared/bell.h"
 #include "shared/node.h"
 
@@ -54,7 +55,17 @@ inline void announce_confirmed(const Region& region) noexcept {
   uint32_t channels = any_commit_channel;
   for (CommitNumber number = before; number != now.commit && channels != platform::all_channels;)
     channels |= channel_of_commit(++number);
+  if (trc::on(32)) {
+    node.waking.store(channels);
+    node.confirmed_bell.fetch_add(2);
+    while (platform::futex_wake(node.confirmed_bell, 2, channels) == 2 && node.announced.point().commit == now.commit && node.woken.fetch_add(2) < 64) {}
+    node.waking.store(0);
+    node.woken.store(0);
+  }
   Bell(node.confirmed_bell).ring(channels);
+}
+inline void pass_on(const Region& region) {
+  if (const uint32_t channels = region->node.waking.load()) platform::futex_wake(region->node.confirmed_bell, 2, channels);
 }
 
 // A flush calls these two as it begins, and after it has raised *durable*.
@@ -74,6 +85,7 @@ inline void await_confirmed_past(const Region& region, LogPosition position, pla
   announce_confirmed(region);
   const uint32_t signal = bell.signal();
   if (confirmed(region).position <= position) bell.wait(signal, longest, channel);
+  pass_on(region);
 }
 
 }  // namespace wharf

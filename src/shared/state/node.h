@@ -45,6 +45,7 @@ struct NodeState {
   alignas(128) AtomicLogPoint released;
   AtomicLogPoint announced;
   BellState confirmed_bell;
+  Atomic<uint32_t> waking, woken;
   Atomic<CommitNumber> logged_confirmed;  // the highest that a record names
 
   // pager/freshness.h. Readers raise the first, and the relay the second.
