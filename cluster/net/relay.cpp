@@ -1,4 +1,6 @@
 #include "net/relay.h"
+#pragma GCC diagnostic ignored "-Wmisleading-indentation" //TR
+#include "../../trace/tr.h" //TR
 
 #include <sys/eventfd.h>
 
@@ -233,7 +235,9 @@ void Relay::read(Link& link) {
     if (!message) break;
     if (const auto* refusal = std::get_if<Refusal>(&*message)) link.refusal = refusal->cause;
     if (std::holds_alternative<Append>(*message)) link.refusal.clear();
+uint64_t trn = 0; if (auto* a = std::get_if<Append>(&*message); a && !a->commits.empty()) trc::ev(trc::recv, trc::of_name(options_.name), trn = a->commits.back().point.number); if (auto* a = std::get_if<Ack>(&*message)) trc::ev(trc::ackrecv, trc::of_name(link.peer), a->synced); //TR
     participant_->receive(link.peer, *message, steady_now());
+if (trn) trc::ev(trc::appended, trc::of_name(options_.name), trn); //TR
   }
   if (link.connection.stream().bytes_arrived() != arrived_before) participant_->hear(link.peer, steady_now());
 }
@@ -283,6 +287,7 @@ void Relay::carry_out(const Output& output) {
   for (const auto& each : output.messages) {
     Link* link = link_to(each.first);
     if (link == nullptr) continue;
+if (auto* a = std::get_if<Append>(&each.second); a && !a->commits.empty()) trc::ev(trc::sent, trc::of_name(each.first), a->commits.back().point.number); if (auto* a = std::get_if<Ack>(&each.second)) trc::ev(trc::acksent, trc::of_name(options_.name), a->synced); //TR
     attempt(*link, [&] { link->connection.send(each.second); });
     const auto* refusal = std::get_if<Refusal>(&each.second);
     if (refusal == nullptr || !output.hang_ups.contains(each.first)) continue;

@@ -1,6 +1,7 @@
 #include "replica/lookout.h"
 
 #include <utility>
+#include "../../trace/tr.h"
 
 #include "shared/bell.h"
 
@@ -16,13 +17,13 @@ constexpr platform::Nanos lookout_max = 600 * platform::microsecond;
 bool Lookout::poll(bool ships, const std::function<bool()>& has_input) {
   const auto has_news = [&] {
     const uint32_t signal = Bell(region_->node.relay_bell).signal();
-    const LogPosition end = ships ? region_->log.indexed.load() : end_seen_;
+    const LogPosition end = ships && trc::on(8) ? region_->log.indexed.load() : end_seen_;
     const bool has_rung = std::exchange(signal_seen_, signal) != signal;
     const bool has_commits = std::exchange(end_seen_, end) != end;
     return has_input() || has_rung || has_commits;
   };
   const Spinner spinner(region_->flush.spin);
-  return is_load_heavy() && spinner.is_allowed() && spinner.until(has_news, lookout_max);
+  return trc::on(1) && is_load_heavy() && spinner.is_allowed() && spinner.until(has_news, lookout_max);
 }
 
 bool Lookout::is_load_heavy() {

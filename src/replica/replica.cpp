@@ -1,4 +1,6 @@
 #include "replica/replica.h"
+#pragma GCC diagnostic ignored "-Wmisleading-indentation" //TR
+#include "../../trace/tr.h" //TR
 
 #include "base/hooks.h"
 #include "base/scope_exit.h"
@@ -233,6 +235,7 @@ void Replica::confirm(CommitNumber number) {
     const std::optional<LoggedCommit> commit = parts.fresh_commits().find(number);
     parts.require(commit.has_value(), "was told to confirm a commit that it does not have");
     parts.node.released.raise({commit->end, number});
+trc::ev(trc::released, trc::of_path(parts.region.path()), number); //TR
     reached("replica.released");
   } else {
     parts.log_confirmed();

@@ -1,6 +1,7 @@
 #include "shared/commit_waiters.h"
 
 #include <algorithm>
+#include "../../trace/tr.h"
 
 namespace wharf {
 namespace {
@@ -49,7 +50,7 @@ void CommitWaiters::wake_some() const noexcept {
   const CommitNumber announced = node_.announced.point().commit;
   CommitNumber woken = std::max(node_.woken.load(), announced - std::min(announced, commit_channels));
   if (woken >= announced) return;
-  int left = Spinner(region_->flush.spin).is_allowed() ? commit_fan_out : platform::all_waiters;
+  int left = Spinner(region_->flush.spin).is_allowed() && trc::on(6) ? int(trc::variant() & 6) % 5 : platform::all_waiters;
   while (woken < announced) {
     const CommitNumber first = woken + 1;
     woken = std::min(announced, first | (channels_per_bell - 1));
