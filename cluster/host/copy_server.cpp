@@ -52,6 +52,17 @@ std::optional<CopyPart> CopyServer::read(const Name& standby, const CopyWish& wi
   throw;
 }
 
+std::optional<CopyPart> CopyServer::read_ahead(const Name& standby) {
+  const auto found = clients_.find(standby);
+  if (found == clients_.end()) return std::nullopt;
+  Client& client = found->second;
+  std::optional<CopyPart> part = client.copy ? client.copy->next_part() : std::nullopt;
+  if (!part) return part;
+  client.asked = part->at.offset;
+  client.progressed_at = time_now();
+  return part;
+}
+
 void CopyServer::begin(const Name& standby, Client& client, const CopyWish& wish, size_t bytes_max) {
   const replica::CopyBasis basis = basis_of(wish);
   const bool has_database = basis.own != replica::CopyPoint();

@@ -18,6 +18,7 @@ class CopyServer {
 
   // As Engine::read_copy, but it may also throw Error.
   std::optional<CopyPart> read(const Name& standby, const CopyWish& wish, size_t bytes_max);
+  std::optional<CopyPart> read_ahead(const Name& standby);
   // Call it about once a second. Throws Error or Refused.
   void tend(const Status& status);
 

@@ -30,11 +30,19 @@ std::optional<CopyPart> OutgoingCopy::part_at(PageId first) {
   const std::lock_guard lock(mutex_);
   if (failure_) std::rethrow_exception(failure_);
   while (!ready_.empty() && ready_.front().at.offset != first) ready_.pop_front();
+  if (ready_.empty()) next_ = first;
   Bell(changed_).ring();
-  if (ready_.empty()) {
-    next_ = first;
-    return std::nullopt;
-  }
+  return take_ready();
+}
+
+std::optional<CopyPart> OutgoingCopy::next_part() {
+  const std::lock_guard lock(mutex_);
+  if (!ready_.empty()) Bell(changed_).ring();
+  return take_ready();
+}
+
+std::optional<CopyPart> OutgoingCopy::take_ready() {
+  if (ready_.empty()) return std::nullopt;
   CopyPart part = std::move(ready_.front());
   ready_.pop_front();
   return part;

@@ -23,9 +23,11 @@ class OutgoingCopy {
   const replica::CopySource& source() const { return source_; }
   // The part that starts at that page, if it is ready. One that is asked for twice is read twice. Throws what the reading threw.
   std::optional<CopyPart> part_at(PageId first);
+  std::optional<CopyPart> next_part();  // after the last that was taken
 
  private:
   void read_parts();
+  std::optional<CopyPart> take_ready();
   bool has_work() const;
 
   const std::unique_ptr<replica::CopySender> sender_;

@@ -222,6 +222,10 @@ std::optional<CopyPart> RealEngine::read_copy(const Name& standby, const CopyWis
 }
 
 // A copy leaves out the pages that equal this host's own. So it begins again if more commits have been confirmed here since.
+std::optional<CopyPart> RealEngine::read_copy_ahead(const Name& standby) {
+  return refusing([&] { return copies_.value().read_ahead(standby); });
+}
+
 replica::CopyReceiver& RealEngine::receiver() const {
   const CommitNumber confirmed = has_history() ? replica_->settle_confirmed() : 0;
   if (receiver_ && receiver_->basis().own.place.number == confirmed) return *receiver_;

@@ -73,6 +73,7 @@ class RealEngine final : public Engine {
   bool allows_writes() const override { return is_draining_ || (replica_ && replica_->confirms_alone()); }
   bool takes_writes() const override { return replica_ && replica_->takes_writes(); }
   std::optional<CopyPart> read_copy(const Name& standby, const CopyWish& wish, size_t bytes_max) override;
+  std::optional<CopyPart> read_copy_ahead(const Name& standby) override;
   CopyWish copy_wish() const override;
   void write_copy(const CopyPart& part) override;
   std::vector<PageId> take_damage_report() override {

@@ -52,6 +52,7 @@ void Follower::receive(const Context& context, const CopyPart& part) {
   // A copy of what is already here would cut off the commits that follow it.
   if (advance_to(engine, part.at.point) || part.at.point.number < engine.confirmed().number) return;
   const CopyCursor cursor = engine.copy_wish().at;
+  has_dropped_part_ |= part.at.offset > cursor.offset;
   if (part.at != cursor && (part.at.offset != 0 || part.at.point == cursor.point)) return;
   engine.write_copy(part);
   copy_request_due_ = context.now;
@@ -59,10 +60,12 @@ void Follower::receive(const Context& context, const CopyPart& part) {
   context.note("copied the database as of " + to_string(matched_));
 }
 
-bool Follower::hear(const Context& context, const Name& peer, Links& links) const {
+bool Follower::hear(const Context& context, const Name& peer, Links& links) {
   if (peer != primary_ || sent_ == Ack() || !links.is_pulse_overdue(context, peer)) return false;
   links.keep_alive(context, peer);
   context.send(peer, sent_);
+  // To ask again for a part that is on its way would only lengthen the queue.
+  if (copy_request_due_ > context.now) copy_request_due_ = context.now + context.settings.silence;
   return true;
 }
 
@@ -88,7 +91,9 @@ void Follower::step(const Context& context, bool sure, bool linked) {
   if (auto pages = engine.take_damage_report(); !pages.empty())
     context.send(primary_, WantPages{std::move(pages)});
   if (needs_copy() && context.now >= copy_request_due_) {
-    context.send(primary_, WantCopy{epoch_, engine.copy_wish()});
+    const WantCopy want{epoch_, engine.copy_wish()};
+    context.send(primary_, want);
+    if (std::exchange(has_dropped_part_, false)) context.send(primary_, want);
     copy_request_due_ = context.now + context.settings.silence;
   }
 }

@@ -20,7 +20,7 @@ class Follower {
   void receive(const Context& context, const Append& append);
   void receive(const Context& context, const CopyPart& part);
   // See Participant::hear. True if these bytes stand for the primary's heartbeats, which are queued behind them.
-  bool hear(const Context& context, const Name& peer, Links& links) const;
+  bool hear(const Context& context, const Name& peer, Links& links);
 
   // Whether it has synced all that the primary had ordered at some moment of this session.
   bool has_caught_up(const Engine& engine) const;
@@ -45,6 +45,7 @@ class Follower {
   uint64_t primary_confirmed_ = 0;
   uint64_t copy_needed_to_ = 0;  // the primary's log starts after this commit, which is not here
   Time copy_request_due_{};
+  bool has_dropped_part_ = false;  // that came early. The primary ignores the first request for one that it sent ahead
   Time heard_at_{};
   ReadQueue reads_;  // by commit number
   Ack sent_;

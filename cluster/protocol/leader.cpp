@@ -46,7 +46,10 @@ void Leader::receive(const Context& context, const Name& from, const Ack& ack, L
 
 void Leader::receive(const Name& from, const WantCopy& want) {
   // Only an Ack shows that the copy will not overwrite a history that has parted.
-  if (Standby& standby = standbys_[from]; standby.ack) standby.wish = want.wish;
+  Standby& standby = standbys_[from];
+  if (!standby.ack) return;
+  standby.owes_part_ahead = std::exchange(standby.part_ahead, std::nullopt) == want.wish.at;
+  standby.wish = standby.owes_part_ahead ? std::nullopt : std::optional(want.wish);
 }
 
 void Leader::step(const Context& context, const Links& links, bool is_recorded) {
@@ -152,7 +155,7 @@ void Leader::check_health(const Context& context) {
 }
 
 void Leader::stream(const Context& context, const Name& name, Standby& standby) {
-  if (standby.wish) send_copy(context, name, standby);
+  send_copy(context, name, standby);
   if (standby.has_parted) return;
   const Engine& engine = context.engine;
   const Settings& settings = context.settings;
@@ -191,10 +194,15 @@ void Leader::stream(const Context& context, const Name& name, Standby& standby) 
 }
 
 void Leader::send_copy(const Context& context, const Name& name, Standby& standby) const try {
-  auto part = context.engine.read_copy(name, standby.wish.value(), context.settings.message_bytes);
-  if (!part) return;
-  standby.wish.reset();
-  context.send(name, Copy{epoch_, std::move(*part)});
+  while (standby.wish || standby.owes_part_ahead) {
+    Engine& engine = context.engine;
+    auto part = standby.wish ? engine.read_copy(name, *standby.wish, context.settings.message_bytes)
+                             : engine.read_copy_ahead(name);
+    if (!part) return;
+    if (!standby.wish) standby.part_ahead = part->at;
+    standby.owes_part_ahead = std::exchange(standby.wish, std::nullopt).has_value();
+    context.send(name, Copy{epoch_, std::move(*part)});
+  }
 } catch (const Parted& parted) {
   standby = {.has_parted = true};
   context.refuse(name, parted.what(), true);

@@ -64,6 +64,9 @@ class Leader {
     Time told_at{};
     ReadQueue reads;               // by round
     std::optional<CopyWish> wish;  // that has not been answered
+    // One part is sent before it is asked for, so that it crosses while the standby stores the last.
+    bool owes_part_ahead = false;
+    std::optional<CopyCursor> part_ahead;
   };
 
   static void fit_window(const Context& context, Standby& standby, const Batch& arrived);

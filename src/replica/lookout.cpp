@@ -13,13 +13,11 @@ constexpr platform::Nanos lookout_max = 600 * platform::microsecond;
 
 }  // namespace
 
-bool Lookout::poll(bool ships, const std::function<bool()>& has_input) {
+bool Lookout::poll(const std::function<bool()>& has_input) {
   const auto has_news = [&] {
     const uint32_t signal = Bell(region_->node.relay_bell).signal();
-    const LogPosition end = ships ? region_->log.indexed.load() : end_seen_;
     const bool has_rung = std::exchange(signal_seen_, signal) != signal;
-    const bool has_commits = std::exchange(end_seen_, end) != end;
-    return has_input() || has_rung || has_commits;
+    return has_input() || has_rung;
   };
   const Spinner spinner(region_->flush.spin);
   return is_load_heavy() && spinner.is_allowed() && spinner.until(has_news, lookout_max);

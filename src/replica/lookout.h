@@ -1,5 +1,5 @@
-// Whether a relay stays awake. A quorum's commit would otherwise wait four times for one of its threads to be woken, and
-// for a flush to begin before it is sent. That is worth a core only while commits come quickly (journal/quorum-latency.md).
+// Whether a relay stays awake. A quorum's commit would otherwise wait four times for one of its threads to be woken.
+// That is worth a core only while commits come quickly (journal/quorum-latency.md).
 #pragma once
 
 #include <functional>
@@ -13,14 +13,13 @@ class Lookout {
   explicit Lookout(const Region& region) : region_(region) {}
 
   // See Replica::poll_news.
-  bool poll(bool ships, const std::function<bool()>& has_input);
+  bool poll(const std::function<bool()>& has_input);
 
  private:
   bool is_load_heavy();
 
   const Region& region_;
   uint32_t signal_seen_ = 0;
-  LogPosition end_seen_{};
   platform::Nanos judged_at_ = 0;
   CommitNumber judged_commit_ = 0;
   bool is_heavy_ = false;

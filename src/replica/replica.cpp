@@ -348,7 +348,7 @@ uint32_t Replica::await_news(uint32_t seen, platform::Nanos longest) const {
 }
 
 bool Replica::poll_news(const std::function<bool()>& has_input) {
-  return parts_->lookout.poll(takes_writes(), has_input);
+  return parts_->lookout.poll(has_input);
 }
 
 }  // namespace wharf::replica

@@ -123,7 +123,7 @@ class Replica {
   // Sleeps until a flush has begun or ended or a reader has taken a ticket, or for at most `longest`. Pass the last
   // result, or 0. Any thread may call it.
   uint32_t await_news(uint32_t seen, platform::Nanos longest) const;
-  // Under heavy load, stays awake a little for such news, for a commit to send, or for `has_input`. True if any came.
+  // Under heavy load, stays awake a little for such news, or for `has_input`. True if any came.
   bool poll_news(const std::function<bool()>& has_input);
 
  private:

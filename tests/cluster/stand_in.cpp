@@ -63,15 +63,21 @@ Point StandIn::begin_epoch(uint64_t epoch) {
   return order(epoch, "epoch" + std::to_string(epoch));
 }
 
-std::optional<CopyPart> StandIn::read_copy(const Name& /*standby*/, const CopyWish& wish, size_t bytes_max) {
+std::optional<CopyPart> StandIn::read_copy(const Name& standby, const CopyWish& wish, size_t bytes_max) {
   const CopyCursor& at = wish.at;
   const bool goes_on = at.offset != 0 && at.point == outgoing_.point && at.offset < outgoing_.bytes.size();
   if (!goes_on && (outgoing_.bytes.empty() || outgoing_.point.number < kept_))
     outgoing_ = {confirmed(), text_of(confirmed_)};
   const uint64_t offset = goes_on ? at.offset : 0;
-  return CopyPart{{outgoing_.point, offset},
-                  outgoing_.bytes.substr(offset, bytes_max),
-                  outgoing_.bytes.size() - offset <= bytes_max};
+  return last_parts_[standby] = {{outgoing_.point, offset},
+                                 outgoing_.bytes.substr(offset, bytes_max),
+                                 outgoing_.bytes.size() - offset <= bytes_max};
+}
+
+std::optional<CopyPart> StandIn::read_copy_ahead(const Name& standby) {
+  const CopyPart& last = last_parts_.at(standby);
+  if (last.is_last || last.at.point != outgoing_.point) return std::nullopt;
+  return read_copy(standby, {{last.at.point, last.at.offset + last.bytes.size()}}, last.bytes.size());
 }
 
 void StandIn::write_copy(const CopyPart& part) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 
 #include "protocol/engine.h"
 
@@ -28,6 +29,7 @@ class StandIn final : public Engine {
   bool allows_writes() const override { return writes_allowed_; }
   bool takes_writes() const override { return writes_allowed_; }
   std::optional<CopyPart> read_copy(const Name& standby, const CopyWish& wish, size_t bytes_max) override;
+  std::optional<CopyPart> read_copy_ahead(const Name& standby) override;
   CopyWish copy_wish() const override { return {{incoming_.point, incoming_.bytes.size()}}; }
   void write_copy(const CopyPart& part) override;
   uint64_t read_ticket() const override { return read_ticket_; }
@@ -63,6 +65,7 @@ class StandIn final : public Engine {
   bool writes_allowed_ = false;
   Commit outgoing_;  // a copy's point and bytes
   Commit incoming_;
+  std::map<Name, CopyPart> last_parts_;
   uint64_t read_ticket_ = 0;
   uint64_t released_ticket_ = 0;
 };
