@@ -88,19 +88,25 @@ A lone writer made 5,100 and 5,000, for twice the CPU, and so gets none.
 
 ## A growing log
 
-With 200 processes at 100,000/s, the first seconds had a p99 of 30 to 160 ms. We had blamed the zeros' share of the disk. The trace showed two other causes.
+With 200 processes at 100,000/s, the first seconds had a p99 of 30 to 160 ms. Two changes were made for that, and **both were taken out again.**
 
-**Fresh memory.** One flush in a hundred spent 850 in its write. Direct zeros leave the page cache empty, so each flush takes new pages, and by our reading the guest's host then has to supply them. The filler now reads
-each range before it zeroes it. That costs the disk nothing, and the zeros free those pages for the flushes. Three runs of 7 s on 10 GB, in this order:
+**Fresh memory** (1bf8f019). One flush in a hundred spent 850 in its write. Direct zeros leave the page cache empty, so each flush takes new pages, and by our reading the guest's host then has to supply them.
+So the filler read each range before zeroing it, which would free warm pages for the flushes.
 
-| | a flush's write | p99 after the first second, ms |
-|---|--:|--:|
-| before | 80 | 82 |
-| reading the zeros back | 50 | 25 |
-| **reading before the zeros** | **50** | **4.3** |
+**A lead that could not recover** (78f3e4e9). At this rate the filler's lead settles near the 2 MiB that direct zeros need. In one run with the first change it seems to have fallen below: the cycle went to 1,000, and p99 to 520 ms.
+So the pause was made to grow by the square of the lead.
 
-**A lead that could not recover.** The filler's pause grew in proportion to its lead, which at this rate settled near the 2 MiB that direct zeros need. In one run it fell below. Cached zeros then slowed the
-filler and every flush, the cycle went to 1,000, and p99 to 520 ms. The pause now grows by the square of the lead.
+| runs of 7 or 8 s, in order | a flush's write | p99, ms | the same after the first second |
+|---|--:|--:|--:|
+| 10 GB: neither | 80 | 79 | 82 |
+| reading the zeros back | 50 | 28 | 25 |
+| reading before the zeros | 50 | 17 | 4.3 |
+| 40 GB, on another guest: both | 49 | 22 | 4.3 |
+| **neither** | **44** | **9.7** | **3.2** |
+| both | 51 | 12 | 4.6 |
+
+**We believed the first three rows, and should have alternated them.** Each run probably found more memory that was already warm. With both changes, the last guest's first 15 s at 25,000/s also had a p99 of
+about 3 ms and writes of 55, where the first guest had 1.3 ms and 16 with neither. In a crowd's first second, the processes' first transactions also take up to 20 ms.
 
 A shorter log was not built. It would need more sweeps, which are the larger part of the tail.
 
@@ -142,6 +148,13 @@ Beside short programs that were limited to 20 requests a second, four free write
 
 ## What is left
 
-**The aim was missed.** The changes that were kept add up to about 130 off a p99 of 1,250 to 1,300. They were not timed together, and the filler's new pause was not timed at all.
-CPU a commit is still about 160, of which 40 are the resident's core and 60 the transaction. Journalled ext4 and XFS were run only on a machine that was too busy to give figures.
-On 8 cores, with the log still growing and variants taking turns, p99 was 1,314.
+**The aim was missed.** The changes that were kept took turns with their absence, at 25,000/s with faults. This guest was slower than the first, and both changes to zeroing were in throughout.
+
+| p99; turn p99 | without | with | the floor's p99 |
+|---|--:|--:|--:|
+| 40 GB, once the log had its size | 1,497; 1,145 | 1,404; 1,121 | 411 |
+| 8 cores, 0.2 GB, a growing log | 1,743; 1,691 | 1,748; 1,683 | 501 |
+| journalled ext4 on a loop disk, 0.5 GB, a growing log | 5,532; 5,412 | 5,162; 4,871 | 780 |
+
+So together they gain 2 to 6%, which is less than their sum. Beside 32 busy loops the rate was 24,450 commits/s, which still does not hold, with a p99 of 226 ms. XFS was not timed.
+CPU a commit is unchanged at about 165, of which 40 are the resident's core and 60 the transaction.

@@ -99,9 +99,7 @@ std::optional<platform::Nanos> SegmentFiller::step() {
                       directly))
     return std::nullopt;
   constexpr uint64_t full_lead = uint64_t{segments_zeroed_ahead} << offset_bits;
-  // It grows by the square, so that a quick log's lead settles well above the least for direct zeros. Cached ones slow the
-  // filler and the flushes alike, and a lead that had fallen so far would never recover.
-  return pause_at_full_lead * outlook.lead / full_lead * outlook.lead / full_lead + 1;
+  return pause_at_full_lead * outlook.lead / full_lead + 1;
 }
 
 }  // namespace wharf

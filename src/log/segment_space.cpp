@@ -85,15 +85,11 @@ void SegmentSpace::write_zeros(Keeper& keeper, uint32_t segment, uint32_t begin,
   file.sync();
 }
 
-// The flushes will have to get pages of the cache for these blocks, and in a virtual machine the first touch of fresh memory
-// can take a millisecond. So this touches as much beforehand: reading blocks that were never written costs the disk nothing, and
-// the zeros then free those pages for the flushes to take (journal/tail.md).
 bool SegmentSpace::write_zeros_directly(uint32_t segment, uint32_t begin, uint32_t end, Directly how) const {
   std::array<platform::ByteRange, log_copies> ranges;
   for (uint32_t copy = 0; copy < log_copies; ++copy)
     ranges[copy] = {segment_offset(segment, segment_bytes_, copy) + begin, end - begin};
   reached("segments.fills_directly");
-  for (const platform::ByteRange range : ranges) file_.start_read(range.offset, range.size);
   return file_.try_sync_zeros_directly(ranges, guard_byte(segment), how.queue);
 }
 

@@ -215,8 +215,6 @@ TEST_F(SegmentsTest, TheFillerSlowsDownAsItsLeadGrows) {
   while (const std::optional<platform::Nanos> pause = filler.step()) pauses.push_back(*pause);
   ASSERT_TRUE(std::ranges::is_sorted(pauses));
   EXPECT_LE(pauses.front(), platform::millisecond);
-  EXPECT_LE(pauses.at((3 << 20) / space_.step_bytes()), 2 * platform::millisecond)
-      << "too near the cached zeros";
   EXPECT_GE(pauses.back(), 10 * platform::millisecond) << "a step takes 4 ms of a cloud volume's bandwidth";
 }
 
