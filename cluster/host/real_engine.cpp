@@ -186,7 +186,7 @@ std::vector<Commit> RealEngine::read_commits(uint64_t after, size_t bytes_max) c
 
 void RealEngine::append(std::span<const Commit> commits) {
   if (!has_history()) throw Refused("it sent commits to a host that needs a copy");
-  before_following_();
+  end_spare();
   std::vector<replica::Shipped> shipped;
   shipped.reserve(commits.size());
   for (const Commit& commit : commits) shipped.push_back({place_of(commit.point), commit.bytes});
@@ -201,7 +201,7 @@ void RealEngine::append(std::span<const Commit> commits) {
 
 void RealEngine::undo_to(uint64_t number) {
   if (!has_quorum()) throw Parted(last());
-  before_following_();
+  end_spare();
   refusing([&] { replica_.value().undo_to(number); });
 }
 
@@ -247,7 +247,7 @@ CopyWish RealEngine::copy_wish() const {
 }
 
 void RealEngine::write_copy(const CopyPart& part) {
-  before_following_();
+  end_spare();
   if (take_part(part) && !replica_) open();
 }
 

@@ -26,8 +26,8 @@ class RealEngine final : public Engine {
   // A thread calls `ring` whenever a part of a copy is ready, from now until `stop_ringing`.
   void start_ringing(std::function<void()> ring, CopyServer::Log log);
   void stop_ringing() { copies_.reset(); }
-  // It is called each time before the database takes anything from another host.
-  void before_following(std::function<void()> call) { before_following_ = std::move(call); }
+  // It is called by `end_spare`, and each time before the database takes anything from another host.
+  void end_spare_by(std::function<void()> call) { end_spare_ = std::move(call); }
   // As Replica::await_news. Any thread may call it, once there is a database.
   uint32_t await_news(uint32_t seen, Time longest) const;
   // As Replica::poll_news, where commits wait for this host.
@@ -72,6 +72,7 @@ class RealEngine final : public Engine {
   void allow_writes(bool allowed) override;
   bool allows_writes() const override { return is_draining_ || (replica_ && replica_->confirms_alone()); }
   bool takes_writes() const override { return replica_ && replica_->takes_writes(); }
+  void end_spare() override { end_spare_(); }
   std::optional<CopyPart> read_copy(const Name& standby, const CopyWish& wish, size_t bytes_max) override;
   std::optional<CopyPart> read_copy_ahead(const Name& standby) override;
   CopyWish copy_wish() const override;
@@ -108,7 +109,7 @@ class RealEngine final : public Engine {
   std::optional<uint64_t> log_keep_bytes_;
   bool has_quorum_ = false;
   bool is_draining_ = false;
-  std::function<void()> before_following_ = [] {};
+  std::function<void()> end_spare_ = [] {};
   std::function<void()> ring_;
   CopyServer::Log log_;
 };

@@ -77,7 +77,7 @@ Service::Service(ServiceOptions options)
       desk_(home_),
       observer_(home_, engine_, relay_),
       spare_(home_.database()) {
-  engine_.before_following([this] { spare_.end(); });
+  engine_.end_spare_by([this] { spare_.end(); });
   EtcdOptions& etcd = options_.relay.etcd;
   const std::optional<Enrolment> saved = Enrolment::read(home_);
   if (saved && etcd.endpoints.empty()) etcd.endpoints = saved->etcd.endpoints;

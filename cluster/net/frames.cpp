@@ -35,7 +35,7 @@ auto fields(Value& v) {
   if constexpr (Is<Value, Ack>) return std::tie(v.epoch, v.round, v.matched, v.synced, v.read_ticket, v.sure);
   if constexpr (Is<Value, WantCopy>) return std::tie(v.epoch, v.wish);
   if constexpr (Is<Value, Copy>) return std::tie(v.epoch, v.part);
-  if constexpr (Is<Value, Voter>) return std::tie(v.name, v.address);
+  if constexpr (Is<Value, Voter>) return std::tie(v.name, v.address, v.session);
   if constexpr (Is<Value, Commission>) return std::tie(v.session, v.first, v.voters, v.proven);
   if constexpr (Is<Value, WantPages>) return std::tie(v.pages);
   if constexpr (Is<Value, Refusal>) return std::tie(v.cause, v.has_parted);

@@ -48,6 +48,8 @@ class Engine {
   virtual bool allows_writes() const = 0;
   // Whether workers may order commits at this moment, whichever process has decided that.
   virtual bool takes_writes() const = 0;
+  // Once this has returned, no spare that was running confirms a commit or releases a reader, wherever it was paused.
+  virtual void end_spare() = 0;
 
   // The part at the wish's cursor. If that copy is not to be had, the first part of one whose point is from `kept`
   // to `confirmed`. None if the part is not ready: the host steps again once it is. Throws Refused, or Parted if

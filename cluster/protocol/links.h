@@ -32,6 +32,7 @@ class Links {
 
   // Two machines may claim one name. Only the one with the newest session is listened to.
   void learn_session(const Name& peer, uint64_t session);
+  uint64_t newest_session(const Name& host) const { return sessions_.at(host); }
 
   Names peers() const;
   bool is_open(const Name& peer) const { return links_.contains(peer); }

@@ -86,6 +86,7 @@ struct Refusal {
 struct Voter {
   Name name;
   std::string address;
+  uint64_t session = 0;  // the newest that the relay knows of
 
   bool operator==(const Voter&) const = default;
 };

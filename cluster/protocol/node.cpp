@@ -50,6 +50,7 @@ void Node::receive(const EtcdAnswer& answer, Time now) {
 Output Node::step(Time now) {
   const Context context = context_at(now);
   check_links(context);
+  end_spare_if_outdated();
   lead(context);
   if (auto& follower = session_.follower) {
     session_.sure = session_.sure || follower->has_caught_up(*engine_);
@@ -133,14 +134,26 @@ void Node::follow(const Context& context, const Name& peer, const Append& append
 
 void Node::commission_spare(const Context& context, const Pulse& pulse) {
   if (std::exchange(spares_beat_, pulse.beat) != pulse.beat) beat_after_spares_ = links_.mark();
+  end_spare_if_outdated();
   Commission commission;
   if (const auto& leader = session_.leader; leader && leader->is_open()) {
     commission = {.session = session_.id, .first = leader->first()};
     if (links_.is_proven(beat_after_spares_)) commission.proven = spares_beat_;
-    for (const Name& name : leader->voters())
-      commission.voters.push_back({name, record().members.at(name).address});
+    for (const Name& name : leader->voters()) {
+      const uint64_t session = spares_sessions_[name] = links_.newest_session(name);
+      commission.voters.push_back({name, record().members.at(name).address, session});
+    }
   }
   context.send(spare_of(name_), std::move(commission));
+}
+
+// A voter's new session may vote once it has what the log holds now. If the old one lives on, on another machine, what the spare
+// confirmed with it later would be lost. To tell the spare is not enough, since it may be paused before it reads that.
+void Node::end_spare_if_outdated() {
+  const auto is_newest = [&](const auto& each) { return links_.newest_session(each.first) == each.second; };
+  if (std::ranges::all_of(spares_sessions_, is_newest)) return;
+  engine_->end_spare();
+  spares_sessions_.clear();
 }
 
 void Node::close_link(const Name& peer) {

@@ -49,6 +49,7 @@ class Node final : public LinkedNode {
   void dispatch(const Context& context, const Name& peer, const Message& message) override;
   void follow(const Context& context, const Name& peer, const Append& append);
   void commission_spare(const Context& context, const Pulse& pulse);
+  void end_spare_if_outdated();
   void close_link(const Name& peer) override;
   void check_links(const Context& context);
 
@@ -80,6 +81,7 @@ class Node final : public LinkedNode {
   bool writes_allowed_ = false;
   uint64_t spares_beat_ = 0;  // which its own spare wants proven
   uint64_t beat_after_spares_ = 0;
+  std::map<Name, uint64_t> spares_sessions_;  // of each voter that a commission has named
 
   StoredRecord stored_;
   bool awaits_etcd_ = false;

@@ -67,6 +67,7 @@ void Spare::take(const Context& context, const Commission& commission) {
     if (is_new) hang_up(peer);           // a link serves one session
   }
   commission_ = commission;
+  for (const Voter& voter : commission.voters) links_.learn_session(voter.name, voter.session);
   if (!links_.is_proven(commission.proven)) links_.trust_until(commission.proven);
   asked_at_.reset();
   answered_at_ = context.now;

@@ -4,7 +4,8 @@
 //
 // Both may send at once, since a standby passes over the commits that it has. Three rules keep the rest safe:
 //
-// 1. It counts the same voters as the relay does, and only their answers in that epoch.
+// 1. It counts the same voters as the relay does, and only their answers in that epoch. A machine that has been replaced
+//    under its name is no voter, so the relay ends its spare before it sends anything to a voter's new session.
 // 2. It sends only what it has read before it saw the epoch still taking writes. The relay forbids those before it
 //    promises a later epoch, so until then this host counts in the majority that answers a round.
 // 3. It trusts a link only once the relay has proven that the machine has not been restored since (protocol/links.h).

@@ -18,7 +18,7 @@ std::vector<Message> every_message() {
           WantCopy{1, {{{2, 3, 4}, 5}, "basis"}},
           Copy{1, {{{2, 3, 4}, 5}, "pages", true}},
           Refusal{"why"},
-          Commission{1, {2, 3, 4}, {{"a", "here"}}, 5},
+          Commission{1, {2, 3, 4}, {{"a", "here", 6}}, 5},
           WantPages{{1, 2}}};
 }
 

@@ -408,6 +408,30 @@ TEST_F(Protocol, ASpareKeepsInOfficeNeitherARelayThatStaysAwayNorAStalledDisk) {
   EXPECT_TRUE(elects(1500ms));
 }
 
+TEST_F(Protocol, ASpareDoesNotCountAMachineThatWasReplacedUnderItsName) {
+  world.run_for(500ms);
+  c.reaches_etcd = false;
+  world.edit_record([](Record& record) { record.members.at("c").session = ++record.sessions; });
+  ASSERT_TRUE(world.run_until([&] { return a.node.value().record() == world.record(); }));
+  world.run_for(100ms);
+  a.paused_alone = {"a"};
+  ASSERT_TRUE(commits(a));
+  b.deaf_to = {"a"};
+  EXPECT_FALSE(commits(a));
+  EXPECT_FALSE(reads(a));
+}
+
+TEST_F(Protocol, ARelayEndsItsSpareBeforeAVotersNewSessionFollowsIt) {
+  world.run_for(500ms);
+  const uint64_t before = a.engine.spares_ended();
+  world.kill(c);
+  world.start(c);
+  ASSERT_TRUE(world.run_until([&] { return c.node.value().status().role == Role::standby; }));
+  EXPECT_EQ(a.engine.spares_ended(), before + 1);
+  expect_all_level();
+  EXPECT_EQ(a.engine.spares_ended(), before + 1);
+}
+
 TEST(Record, TheOperatorsMistakesAreRefused) {
   Record record = Record::found("a", "here", {});
   record.add("b", "there", Duty::follow);

@@ -28,6 +28,8 @@ class StandIn final : public Engine {
   void allow_writes(bool allowed) override { writes_allowed_ = allowed; }
   bool allows_writes() const override { return writes_allowed_; }
   bool takes_writes() const override { return writes_allowed_; }
+  void end_spare() override { ++spares_ended_; }
+  uint64_t spares_ended() const { return spares_ended_; }
   std::optional<CopyPart> read_copy(const Name& standby, const CopyWish& wish, size_t bytes_max) override;
   std::optional<CopyPart> read_copy_ahead(const Name& standby) override;
   CopyWish copy_wish() const override { return {{incoming_.point, incoming_.bytes.size()}}; }
@@ -66,6 +68,7 @@ class StandIn final : public Engine {
   Commit outgoing_;  // a copy's point and bytes
   Commit incoming_;
   std::map<Name, CopyPart> last_parts_;
+  uint64_t spares_ended_ = 0;
   uint64_t read_ticket_ = 0;
   uint64_t released_ticket_ = 0;
 };

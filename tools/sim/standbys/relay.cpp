@@ -35,7 +35,7 @@ class Relay {
     }
     engine.start_ringing([&network = network_, &host] { network.ring(host.index); },
                          [&world = world_](const std::string& line) { world.trace(line); });
-    engine.before_following([&world = world_, &host] { kill_spare(world, host); });
+    engine.end_spare_by([&world = world_, &host] { kill_spare(world, host); });
     host.listens = true;
   }
   Relay(const Relay&) = delete;
