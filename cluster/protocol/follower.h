@@ -45,7 +45,8 @@ class Follower {
   uint64_t primary_confirmed_ = 0;
   uint64_t copy_needed_to_ = 0;  // the primary's log starts after this commit, which is not here
   Time copy_request_due_{};
-  bool has_dropped_part_ = false;  // that came early. The primary ignores the first request for one that it sent ahead
+  // Whether a part came too early. The primary ignores the first request for a part that it has sent ahead.
+  bool has_dropped_part_ = false;
   Time heard_at_{};
   ReadQueue reads_;  // by commit number
   Ack sent_;
