@@ -12,7 +12,12 @@ Path quorum_file_path(const Path& main) {
 
 std::optional<uint64_t> read_quorum_file(const Path& main, const File* file) {
   const std::optional<File> found = File::open_found(quorum_file_path(main), Access::read);
-  if (!found) return std::nullopt;
+  if (!found) {
+    const std::optional<uint32_t> owner = platform::owner_if_unreadable(quorum_file_path(main));
+    const bool counts =
+        owner && file != nullptr && (owner == file->status().owner || !file->is_in_sticky_directory());
+    return counts ? std::optional(unreadable_id) : std::nullopt;
+  }
   // In a directory such as /tmp, a stranger could otherwise shut a database's users out.
   if (found->is_in_sticky_directory() &&
       found->status().owner != (file != nullptr ? file->status().owner : platform::own_user()))

@@ -8,6 +8,9 @@ namespace wharf {
 
 platform::Path quorum_file_path(const platform::Path& main);
 
+// Stands for the id in a file that this user may not read. To pass over that file would let old files answer.
+constexpr uint64_t unreadable_id = 0;
+
 // The id of the quorum's database, if that name has a quorum file. `file` is the main file, if there is one.
 std::optional<uint64_t> read_quorum_file(const platform::Path& main, const platform::File* file);
 // These are durable.

@@ -48,6 +48,11 @@ void await_membership(const Pager& pager, const Location& location) {
   const FileSet& files = pager.files();
   const std::optional<uint64_t> id = read_quorum_file(files.path(), &files.main());
   if (!id) return;
+  if (*id == unreadable_id)
+    fail_in_quorums_place(
+        Errc::incompatible, files.path(),
+        "holds files that are not that member's. This user cannot read its quorum file; give "
+        "that the database's rights");
   if (*id != region.header().database_id)
     fail_in_quorums_place(Errc::incompatible, files.path(),
                           "holds another database; move that to another name");

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "commit/commit_loop.h"
+#include "files/quorum_file.h"
 #include "log/recovery.h"
 #include "platform/instrumented/hooks.h"
 #include "support/child.h"
@@ -223,6 +224,20 @@ TEST_F(PagerTest, AReaderWithoutWriteAccessSyncsTheTailBeforeServingIt) {
     _exit(synced && !HasFailure() ? 0 : 1);
   };
   EXPECT_EXIT(read_as_another_user(), testing::ExitedWithCode(0), "");
+}
+
+TEST_F(PagerTest, OldFilesAtAMembersNameRefuseAUserWhoCannotReadTheQuorumFile) {
+  std::filesystem::permissions(dir_.path(), std::filesystem::perms{0777});
+  const auto open_as_another_user = [&] {
+    if (geteuid() == 0 && setuid(65534) != 0) _exit(2);
+    const uint64_t id = Pager(path_, tiny_options()).log().region().header().database_id;
+    write_quorum_file(path_, nullptr, id);
+    std::filesystem::permissions(concat(quorum_file_path(path_)), std::filesystem::perms::none);
+    const auto refusal = caught([&] { const Pager pager(path_, tiny_options()); }, Errc::incompatible);
+    if (refusal) std::fputs(refusal->what(), stderr);
+    _exit(refusal ? 0 : 1);
+  };
+  EXPECT_EXIT(open_as_another_user(), testing::ExitedWithCode(0), "cannot read its quorum file");
 }
 
 TEST_F(PagerTest, ALaneWhoseSlotWasTakenStoresNothingMoreInIt) {
