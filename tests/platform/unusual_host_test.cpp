@@ -93,6 +93,38 @@ TEST_P(FlushInDoubt, IsReadAroundAndBackedUp) {
   EXPECT_EQ(contents_of(dir_.file("restored")), contents_of(path_));
 }
 
+TEST_P(FlushInDoubt, IsNotShownByAReaderThatHasItsPageCached) {
+  const std::string has_read = dir_.file("has-read"), has_died = dir_.file("has-died");
+  crash();
+  for (const char* suffix : {"", "-commits", "-note"}) chmod((path_ + suffix).c_str(), 0644);
+  Child writer([&] {
+    Database database = Database::open(path_);
+    put_rows(database, "doubt", {{"key", "old"}});
+    ASSERT_TRUE(eventually([&] { return fs::exists(has_read); }));
+    instrumented::on_step([&](std::string_view step) {
+      if (step == "flush.before_sync" && read_file(path_ + "-commits").find("newest") != std::string::npos)
+        _exit(0);
+    });
+    put_rows(database, "doubt", {{"key", "the newest value"}});
+  });
+  Child reader([&] {
+    become_user(alice);
+    Database database = Database::open(path_, {.read_only = true});
+    std::optional<Table> table;
+    ASSERT_TRUE(eventually([&] { return (table = database.snapshot().find_table("doubt")).has_value(); }));
+    const auto get = [&] { return database.snapshot().get(table.value(), "key"); };
+    EXPECT_EQ(get(), "old");
+    write_file(has_read, "");
+    ASSERT_TRUE(eventually([&] { return fs::exists(has_died); }));
+    turn_read_only_and_refuse_direct_reads();
+    if (GetParam()) calls.direct_read_error = 0;
+    for (int again = 0; again < 3; ++again) EXPECT_THAT(get, FailsWith(Errc::io, "was being flushed"));
+  });
+  EXPECT_TRUE(writer.succeeds());
+  write_file(has_died, "");
+  EXPECT_TRUE(reader.succeeds());
+}
+
 TEST_F(OtherUser, ReadsAfterACrashFromADiskWithLargeSectors) {
   read_after_a_crash([] { calls.sector_bytes = 16 << 10; });
 }
