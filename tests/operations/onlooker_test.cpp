@@ -2,6 +2,7 @@
 #include "base/fail.h"
 #include "operations/fixture.h"
 #include "platform/file.h"
+#include "wharf/diagnostics.h"
 
 namespace wharf::test {
 namespace {
@@ -60,6 +61,31 @@ TEST_F(Onlooker, KeepsItsSnapshotsThroughResetsClosesAndCrashes) {
   EXPECT_TRUE(rows_in(std::move(of_log)) == second);
   EXPECT_TRUE(rows_in(std::move(of_closed_file)) == first_);
   EXPECT_TRUE(rows_in(reader.snapshot()) == last);
+}
+
+// Each block that a checkpoint has freed is overwritten in turn, as the next one might. So the old mirror stays sound.
+TEST_F(Onlooker, TakesNoReusedBlockOfTheCatalogueForDamage) {
+  constexpr uint32_t page_bytes = Geometry::tiny().page_bytes;
+  {
+    Database database = writer();
+    database.table("needle");
+    compact(database, {.pace = full_speed});
+  }
+  const std::string closed = read_file(path_);
+  int freed = 0;
+  for (size_t at = 0; (at = closed.find("needle", at + 1)) != std::string::npos;) {
+    write_file(path_ = dir_.file(concat("copy-", at)), closed);
+    Database database = writer(), reader = onlooker();
+    Snapshot snapshot = reader.snapshot();
+    put_rows(database, "t", numbered_rows(100, 200, 1));
+    database.checkpoint();
+    overwrite(path_, at / page_bytes * page_bytes, std::string(page_bytes, 'X'));
+    if (!check(database, full_speed).damage.empty()) continue;
+    ++freed;
+    EXPECT_TRUE(rows_in(std::move(snapshot)) == first_);
+    for (const RecordedError& error : diagnose(reader).errors) EXPECT_NE(error.name, "read.mirror");
+  }
+  EXPECT_GT(freed, 0);
 }
 
 TEST_F(Onlooker, KeepsItsSnapshotUnderAnotherProgramsLock) {
