@@ -143,7 +143,7 @@ class Director {
                            injector.disk_full_since(start) || plan_.impatient() || looked_on;
     if (disturbed) last_disturbed_close_ = world_.now();
     main_file_is_whole_ =
-        !world_.files.in_use() && last_disturbed_close_ < start && !world_.archivist.has_begun();
+        !world_.files.in_use() && last_disturbed_close_ < start && !world_.archivist.may_have_log_kept();
     // After a failed write-back, the closed mark may no longer be known to be durable.
     if (main_file_is_whole_ && !injector.has_had_io_error()) check_one_file();
   }

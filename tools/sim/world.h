@@ -67,6 +67,10 @@ class World {
   void step(Step kind);
   // The shared state of the database, if that process has it mapped.
   const StoredFile* memory_of(const Process& process);
+  // The lowest position that the calling process may be given once `floor` has returned.
+  Position least_position(Position floor) const {
+    return scheduler.process().looks_on ? history.last_change_up_to(floor) : floor;
+  }
 
   // Ends the run. Call it from a simulated thread.
   template <class... Parts>

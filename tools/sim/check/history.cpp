@@ -97,6 +97,16 @@ Record& History::begin_for_onlooker(int process, Position snapshot) {
   return record;
 }
 
+Position History::last_change_up_to(Position floor) const {
+  Position last = 0;
+  for (const Record& record : records_) {
+    if (record.outcome == Record::ordered && record.position != record.snapshot &&
+        record.position <= std::min(floor, durable_by_epoch_[record.epoch]) && descends_from(record.epoch))
+      last = std::max(last, record.position);
+  }
+  return last;
+}
+
 void History::acknowledge_to_onlooker(size_t its_epoch, Position position) {
   Position& known = its_epoch == epoch() ? seen_by_onlookers_ : durable_by_epoch_[its_epoch];
   known = std::max(known, position);
@@ -144,10 +154,26 @@ void History::settle(const Record& reader, Tick opened, Tick called) {
   }
 }
 
+void History::settle_for_onlooker(const Record& reader, Tick called) {
+  for (const auto& [record, since, by_death] : in_doubt_) {
+    if (since >= called) continue;
+    if (record->outcome != Record::ordered) {
+      record->settled_at = std::min(record->settled_at, reader.snapshot.value());
+    } else if (record->position != record->snapshot && record->position > reader.snapshot) {
+      note_called_lost(record->position);
+    }
+  }
+}
+
+bool History::note_recovered_end(Position end) {
+  recovered_ends_[epoch()] = end;
+  return end < std::exchange(called_lost_before_recovery_, UINT64_MAX);
+}
+
 void History::begin_epoch_after(size_t parent, Position durable) {
   acknowledge(std::exchange(seen_by_onlookers_, 0));
   in_doubt_.clear();
-  called_lost_ = UINT64_MAX;
+  called_lost_before_recovery_ = std::exchange(called_lost_, UINT64_MAX);
   numbers_.clear();
   disclosed_ = nullptr;
   highest_known_ = durable;

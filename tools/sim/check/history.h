@@ -105,6 +105,9 @@ class History {
   // An onlooker outlasts epochs, so its snapshot may be of an earlier one. It may see a commit before
   // the members do, but no recovery may take that back.
   Record& begin_for_onlooker(int process, Position snapshot);
+  // The end of the last commit up to `floor` that changed something, and that no recovery can have lost. An onlooker's position
+  // may lie before other records, but not before that one.
+  Position last_change_up_to(Position floor) const;
   void acknowledge_to_onlooker(size_t its_epoch, Position position);
   void note_called_lost(Position position) { called_lost_ = std::min(called_lost_, position); }
   Position called_lost() const { return called_lost_; }  // by an onlooker, in this epoch
@@ -120,9 +123,12 @@ class History {
   // A read must settle each commit that was left in doubt before its handle was `opened`, or else before it was
   // `called`, by its own process or by a death.
   void settle(const Record& reader, Tick opened, Tick called);
+  // An onlooker's latest snapshot comes after the session's end, so the commits in doubt that it lacks must stay lost.
+  void settle_for_onlooker(const Record& reader, Tick called);
   void begin_epoch() { begin_epoch_after(epoch(), std::max(durable(), seen_by_onlookers_)); }
   void begin_epoch_after(size_t parent, Position durable);
-  void note_recovered_end(Position end) { recovered_ends_[epoch()] = end; }
+  // False if that recovery has brought back a commit which an onlooker had called lost.
+  [[nodiscard]] bool note_recovered_end(Position end);
   bool descends_from(size_t earlier_epoch) const;
   // Notes the number of the last commit at a position of this epoch. False unless numbers rise with positions, and a
   // commit that ends there has a number of its own.
@@ -148,7 +154,7 @@ class History {
   std::vector<Position> durable_by_epoch_{0};
   std::map<size_t, Position> recovered_ends_;  // of the epochs whose recovery finished
   Position highest_known_ = 0;
-  Position called_lost_ = UINT64_MAX;
+  Position called_lost_ = UINT64_MAX, called_lost_before_recovery_ = UINT64_MAX;
   Position seen_by_onlookers_ = 0;  // in this epoch
   const Record* disclosed_ = nullptr;
   Tick clock_ = 0;

@@ -70,8 +70,9 @@ void reached(const char* step) {
   // A process that is attached already is opening the standby.
   if (step == recovery_step && !world.scheduler.process().attached) world.history.begin_epoch();
   if (std::string_view(step) == "open.recovered" && !world.scheduler.process().attached) {
-    if (const sim::StoredFile* const memory = world.memory_of(world.scheduler.process()))
-      world.history.note_recovered_end(sim::head_of_log(*memory));
+    const sim::StoredFile* const memory = world.memory_of(world.scheduler.process());
+    if (memory != nullptr && !world.history.note_recovered_end(sim::head_of_log(*memory)))
+      world.violate("a recovery brought back a commit that an onlooker had called lost");
   }
   if (step == flush_step) check_log_cap(world);
   if (std::string_view(step) == "commit.after_order") world.has_ordered_a_commit = true;

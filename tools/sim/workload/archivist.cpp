@@ -24,8 +24,9 @@ void Archivist::archive(Database& database) try {
   Random& random = world_.random;
   if (random.one_in(40)) return forget(database);
   world_.trace("archives");
-  has_begun_ = true;
+  ++requests_begun_;
   replica::keep_log_of_lone(pager, random.between(1, 2) * (keeps_little(world_) ? 8192 : ample_log_bytes));
+  ++requests_ended_;
   replica::Tap tap(pager);
   for (uint64_t rounds = random.between(1, 4); rounds != 0; --rounds) {
     const auto found = shadows_.find(pager.path());
@@ -57,7 +58,9 @@ void Archivist::archive(Database& database) try {
 void Archivist::forget(Database& database) {
   world_.trace("has no log kept");
   has_forgotten_ = true;
+  const uint64_t earlier = requests_ended_;
   replica::keep_log_of_lone(Database::State::engine_behind(database).pager(), 0);
+  requests_revoked_ = std::max(requests_revoked_, earlier);
 }
 
 Archivist::Shadow Archivist::take_copy(Pager& pager, replica::Tap& tap) {

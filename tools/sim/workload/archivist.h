@@ -16,7 +16,8 @@ class Archivist {
   explicit Archivist(World& world) : world_(world) {}
 
   void archive(Database& database);
-  bool has_begun() const { return has_begun_; }  // so that a last close may leave the log
+  // If so, a last close may leave the log.
+  bool may_have_log_kept() const { return requests_revoked_ != requests_begun_; }
 
  private:
   using Pages = std::map<PageId, std::string>;  // their bodies
@@ -35,7 +36,7 @@ class Archivist {
   World& world_;
   std::map<std::string, Shadow> shadows_;               // by the databases' paths
   std::map<CommitNumber, replica::Moment> in_cluster_;  // every commit that any host has archived
-  bool has_begun_ = false;
+  uint64_t requests_begun_ = 0, requests_ended_ = 0, requests_revoked_ = 0;  // to keep the log
   bool has_forgotten_ = false;
 };
 

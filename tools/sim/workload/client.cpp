@@ -102,8 +102,8 @@ void Client::dispatch(Action action) {
       return database_.checkpoint();
     case Action::inspect:
       if (database_.attachments().empty()) world_.violate("an open handle is not among the attachments");
-      if (const Position known = world_.history.durable();
-          database_.stats().durable < known && !world_.scheduler.process().looks_on) {
+      if (const Position known = world_.least_position(world_.history.durable());
+          database_.stats().durable < known) {
         world_.violate("stats has a durable position below ", position_text(known));
       }
       if (database_.stats().backlog_bytes > world_.plan.options.log_bytes_max / log_copies) {
@@ -144,6 +144,10 @@ Position Client::floor_for_writing() const {
 
 Record& Client::begin_record(const Snapshot& snapshot, Position floor, bool is_durable) {
   const Position position = snapshot.position();
+  if (position < world_.least_position(floor)) {
+    world_.violate("transaction ", world_.history.records().size(), " began at ", position_text(position),
+                   ", after ", position_text(floor), " had returned");
+  }
   // An onlooker's position may lie before records that change nothing. It must then have read what `floor` holds.
   if (const Process& process = world_.scheduler.process(); process.looks_on) {
     attempt_.record = &world_.history.begin_for_onlooker(process.id, std::max(position, floor));
@@ -153,10 +157,6 @@ Record& Client::begin_record(const Snapshot& snapshot, Position floor, bool is_d
   Record& record = world_.history.begin(world_.scheduler.process().id, position);
   attempt_.record = &record;
   if (world_.settings.trace) world_.trace("T", record.id, " begins at ", position_text(position));
-  if (position < floor) {
-    world_.violate("transaction ", record.id, " began at ", position_text(position), ", after ",
-                   position_text(floor), " had returned");
-  }
   if (position >= world_.history.called_lost() && !world_.injector.has_had_io_error())
     world_.violate("the commit at ", position_text(world_.history.called_lost()),
                    " was called lost while its session went on");
@@ -319,10 +319,19 @@ void Client::bulk_load() {
 void Client::read(bool everything) {
   Position durable_before = world_.history.durable();
   const Record* const writer = world_.history.disclosed();
-  Snapshot snapshot = database_.snapshot();
-  if (writer != nullptr && writer == world_.history.disclosed() && !world_.scheduler.process().looks_on)
+  const size_t epoch = world_.history.epoch();
+  // Only with Freshness::latest does an onlooker settle the commits in doubt. It gets `busy` where it cannot.
+  const bool looks_on = world_.scheduler.process().looks_on;
+  std::optional<Snapshot> latest;
+  if (looks_on && world_.history.records().size() % 2 == 0)
+    caught([&] { latest = database_.snapshot(Freshness::latest()); }, Errc::busy);
+  const bool is_latest = latest.has_value();
+  Snapshot snapshot = is_latest ? std::move(*latest) : database_.snapshot();
+  if (writer != nullptr && writer == world_.history.disclosed() && !looks_on)
     durable_before = std::max(durable_before, writer->snapshot.value());
-  Reader reader(world_, keys_, snapshot, begin_record(snapshot, durable_before, true));
+  Record& record = begin_record(snapshot, durable_before, true);
+  if (is_latest && record.epoch == epoch) world_.history.settle_for_onlooker(record, attempt_.called);
+  Reader reader(world_, keys_, snapshot, record);
   everything ? reader.read_everything() : bodies_.read(reader);
 }
 

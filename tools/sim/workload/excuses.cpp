@@ -38,7 +38,6 @@ bool compaction_met_leaks(const World& world, const Error& error, const Attempt&
 bool excused(const World& world, const Error& error, const Attempt& attempt) {
   const Injector& injector = world.injector;
   const bool interrupted = world.scheduler.process().interrupted_at >= attempt.start;
-  if (onlooker_met_unstored_bytes(world, error)) return true;
   switch (error.code()) {
     case Errc::busy:
       return may_time_out(world, attempt) || injector.disk_full_since(attempt.start) ||
@@ -62,7 +61,8 @@ bool excused(const World& world, const Error& error, const Attempt& attempt) {
       return injector.disk_full_since(attempt.start) ||
              world.scheduler.process().sync_lacked_space_at >= attempt.start;
     case Errc::io:
-      return injector.io_error_since(attempt.start) || compaction_met_leaks(world, error, attempt);
+      return injector.io_error_since(attempt.start) || compaction_met_leaks(world, error, attempt) ||
+             onlooker_met_unstored_bytes(world, error);
     case Errc::snapshot_expired:
       return world.plan.retention_is_tight() || disk_trouble(world, attempt);
     case Errc::not_found:

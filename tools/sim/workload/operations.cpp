@@ -29,12 +29,12 @@ bool unless(Errc code, std::string_view text, const std::function<void()>& work)
 }  // namespace
 
 Record& Operations::note_durable_snapshot(Position position, Position floor) {
-  if (const Process& process = world_.scheduler.process(); process.looks_on)
-    return world_.history.begin_for_onlooker(process.id, std::max(position, floor));
-  if (position < floor) {
+  if (position < world_.least_position(floor)) {
     world_.violate("an operation saw ", position_text(position), ", after ", position_text(floor),
                    " had returned");
   }
+  if (const Process& process = world_.scheduler.process(); process.looks_on)
+    return world_.history.begin_for_onlooker(process.id, std::max(position, floor));
   Record& record = world_.history.begin(world_.scheduler.process().id, position);
   world_.history.acknowledge(position);
   return record;
