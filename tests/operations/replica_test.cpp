@@ -10,6 +10,7 @@
 #include "operations/fixture.h"
 #include "replica/copy_receiver.h"
 #include "replica/copy_sender.h"
+#include "replica/tap.h"
 #include "tree/page_use.h"
 #include "wharf/diagnostics.h"
 #include "wharf/feed.h"
@@ -789,6 +790,18 @@ TEST_F(Nodes, AnIncrementTakesNoTokenForAPositionBeforeItsSession) {
       backup_token({.tag = session.salt, .end = earlier}, session.database_id, earlier, earlier);
   EXPECT_EQ(backup(a().db, dir_.file("increment"), {.since = token, .pace = full_speed}).pages,
             backup(a().db, dir_.file("full"), {.pace = full_speed}).pages);
+}
+
+TEST_F(Nodes, ASecondArchiverBeginsOnlyOnceTheFirstOnesOpeningIsDurable) {
+  const std::string path = dir_.file("c");
+  Database database = Database::open(path, node_options());
+  put_rows(database, "t", first_rows_);
+  const std::unique_ptr<Child> first = stop_child_at("flush.before_write", [&] {
+    replica::keep_log_of_lone(pager_of(Database::open(path, node_options())), 1 << 20);
+  });
+  const Position opening = database.stats().ordered;
+  replica::keep_log_of_lone(pager_of(database), 1 << 20);
+  EXPECT_GE(database.stats().durable, opening);
 }
 
 TEST_F(Nodes, AnIncrementOfFilesThatWerePutBackRestoresNothingThatTheyLack) {
