@@ -4,6 +4,7 @@
 
 #include "api/state.h"
 #include "archive/base_writer.h"
+#include "archive/gaps.h"
 #include "archive/periods.h"
 #include "archive/upkeep.h"
 #include "base/scope_exit.h"
@@ -36,9 +37,12 @@ Archiver::Archiver(ArchiverOptions options)
   }
 }
 
-// The database is not changed for a place that refuses it. For one that cannot be reached it is, so that its log is kept.
-void Archiver::run() {
+// A place that cannot be reached passes, so that the database keeps its log for it.
+void Archiver::check_place() {
   caught([&] { admit(*store_, pager_); }, Errc::io);  // the first round meets it again
+}
+
+void Archiver::run() {
   options_.log(concat("archiving ", pager_.path(), " to ", store_->place()));
   std::jthread tender(std::bind_front(&Archiver::tend, this));
   for (Clock::time_point due; !options_.store.interrupted();
@@ -102,24 +106,30 @@ void Archiver::stream(bool insists) {
 void Archiver::tend(const std::stop_token& stop) {
   Clock::time_point survey_at, prune_at;
   std::chrono::milliseconds retry_gap{};
+  std::optional<RecordTime> surveyed_base;
   for (uint64_t seen = 0;;) {
     std::unique_lock lock(mutex_);
     round_ended_.wait_for(lock, stop, retry_gap, [] { return false; });
-    round_ended_.wait(lock, stop, [&] { return rounds_ != seen && is_in_charge_; });
+    // Another archiver's new base may follow a gap that only this one can fill.
+    const auto sees_new_base = [&] { return moves_ != surveyed_moves_ && head_.base_time != surveyed_base; };
+    round_ended_.wait(lock, stop, [&] { return rounds_ != seen && (is_in_charge_ || sees_new_base()); });
     if (stop.stop_requested()) return;
     seen = rounds_;
     if (moves_ != surveyed_moves_) survey_at = {};
+    const bool is_in_charge = is_in_charge_;
+    const RecordTime base_time = head_.base_time;
     lock.unlock();
 
     const bool is_sound = attempt(basing, [&] {
       if (Clock::now() >= survey_at) {
         survey();
+        surveyed_base = base_time;
         survey_at = Clock::now() + upkeep_gap;
       }
-      if (is_base_due()) take_base([&] { return stop.stop_requested(); });
+      if (is_in_charge && is_base_due()) take_base([&] { return stop.stop_requested(); });
     });
     retry_gap = is_sound ? 0ms : std::min(retry_gap * 2 + options_.interval, retry_gap_max);
-    if (!options_.keep || Clock::now() < prune_at) continue;
+    if (!is_in_charge || !options_.keep || Clock::now() < prune_at) continue;
     const bool has_pruned = attempt(pruning, [&] { prune_old(); });
     prune_at = Clock::now() + std::min(std::max(*options_.keep / 16, options_.interval),
                                        has_pruned ? upkeep_gap : retry_gap_max);
@@ -129,11 +139,16 @@ void Archiver::tend(const std::stop_token& stop) {
 // It also finds that somebody has removed a base, or a part of the log after it.
 void Archiver::survey() {
   std::unique_lock lock(mutex_);
-  const CommitId last = id_of(head_.last);
+  const Head head = head_;
   const uint64_t moves = moves_;
   lock.unlock();
-  Catalog catalog(*store_);
-  const Path path = catalog.path_to(last);
+  std::optional<Catalog> catalog(*store_);
+  const uint64_t filled = fill_gaps(*catalog, pager_, head);
+  if (filled != 0) {
+    options_.log("filled a gap from the database's kept log");
+    catalog.emplace(*store_);
+  }
+  const Path path = catalog->path_to(id_of(head.last));
   Footing footing;
   if (!path.bases.empty()) {
     const Base& base = *path.bases.back();
@@ -141,6 +156,7 @@ void Archiver::survey() {
     for (const Path::Step& step : path.steps_after(footing.number)) footing.log_bytes += step.object->bytes;
   }
   lock.lock();
+  status_.figures.bytes_written += filled;
   if (moves == moves_) footing_ = footing;
   surveyed_moves_ = moves;
 }

@@ -28,8 +28,9 @@ class Archiver {
  public:
   explicit Archiver(ArchiverOptions options);
 
-  // Until StoreOptions::interrupted says so, and then it archives what is left. It throws only what will not pass by itself,
-  // such as a place that it may not use at the start.
+  // Throws if the place refuses this database, which is then unchanged.
+  void check_place();
+  // Until StoreOptions::interrupted says so, and then it archives what is left. Trouble with the place does not end it.
   void run();
   // Archives what there is now, and takes a base.
   Moment take_base_now();

@@ -1,5 +1,6 @@
 // An archive in a folder. Like a backup, it asks of the file system only new files, syncs and renames.
 #include <fcntl.h>
+#include <sys/fsuid.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -34,9 +35,23 @@ std::error_code last_error() {
 // A file system that cannot sync a folder is synced whole by File::sync_directory, later.
 void sync_folder(const fs::path& folder) {
   const int number = open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  if (number < 0 && errno == ENOENT) return;  // pruning has removed it
   if (number < 0) check(last_error(), folder, "open");
   const ScopeExit close_it([&]() noexcept { close(number); });
   if (fsync(number) != 0 && errno != EINVAL) check(last_error(), folder, "sync");
+}
+
+// Root makes it with the owner's rights, since a link could lead a later chown to any other folder.
+void make_folder(const fs::path& folder, mode_t mode, std::optional<uid_t> owner) {
+  const int parent = open(folder.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  if (parent < 0) check(last_error(), folder.parent_path(), "open");
+  const ScopeExit close_it([&]() noexcept { close(parent); });
+  if (owner) setfsuid(*owner);
+  const std::error_code error =
+      mkdirat(parent, folder.filename().c_str(), mode) != 0 ? last_error() : std::error_code();
+  if (owner) setfsuid(0);
+  if (error != std::errc::file_exists) check(error, folder, "make");
+  sync_folder(folder.parent_path());
 }
 
 std::vector<fs::directory_entry> entries_in(const fs::path& directory) {
@@ -66,8 +81,9 @@ class Folder final : public Store {
     const fs::path path = root_ / name;
     make_folders(path.parent_path());
     const std::string partial = path.parent_path() / PartialName::draw().text();
-    std::optional<File> file = File::create_for(
-        partial, partial, std::span(&database_, database_ != nullptr ? 1 : 0), platform::GivenTo::caller);
+    std::optional<File> file =
+        File::create_for(partial, partial, std::span(&database_, database_ != nullptr ? 1 : 0),
+                         other_owner() ? platform::GivenTo::sources_owner : platform::GivenTo::caller);
     if (!file) fail(Errc::io, partial, "exists already");
     const ScopeExit tidy([&]() noexcept { platform::remove_file(partial); });
     std::optional<File> waiter;  // a cloud mount may refuse a second open
@@ -89,13 +105,14 @@ class Folder final : public Store {
     return bytes;
   }
 
+  // On a file system with no journal, a name that a power cut brings back takes over whatever has reused its inode.
   void remove(const std::string& name) override {
     const fs::path path = root_ / name;
     std::error_code error;
-    fs::remove(path, error);
+    if (fs::remove(path, error)) sync_folder(path.parent_path());
     check(error, path, "remove");
     if (std::ranges::count(name, '/') < 2) return;
-    fs::remove(path.parent_path(), error);
+    if (fs::remove(path.parent_path(), error)) sync_folder(path.parent_path().parent_path());
     if (error != std::errc::directory_not_empty) check(error, path.parent_path(), "remove");
   }
 
@@ -114,9 +131,16 @@ class Folder final : public Store {
     if (fs::exists(folder)) return;
     if (folder != root_) make_folders(folder.parent_path());
     const bool is_private = database_ != nullptr && database_->status().is_private;
-    if (mkdir(folder.c_str(), is_private ? 0700 : 0777) != 0 && errno != EEXIST)
-      check(last_error(), folder, "make");
-    sync_folder(folder.parent_path());
+    make_folder(folder, is_private ? 0700 : 0777, other_owner());
+  }
+
+  // Whom root writes for. If what it adds to that user's archive stayed root's, the user's archiver and pruning would fail.
+  std::optional<uid_t> other_owner() const {
+    struct stat status {};
+    if (database_ == nullptr || platform::own_user() != 0 || stat(root_.c_str(), &status) != 0 ||
+        status.st_uid == 0 || status.st_uid != database_->status().owner)
+      return std::nullopt;
+    return status.st_uid;
   }
 
   // A directory is read in no order, so one reading may have a new name and lack the one before it. The second has both.

@@ -9,28 +9,35 @@ namespace {
 
 using replica::Holds;
 
-bool is_admitted(Store& store, const Pager& pager) {
-  return std::ranges::count(databases_in(store), pager.log().region().header().database_id,
-                            &DatabaseName::id) != 0;
+// Only the head says for how long its commit stayed the last, and another history is about to replace it.
+uint64_t keep_reach(Catalog& catalog, const Head& head) {
+  for (LogObject* log : catalog.logs_with(head.last.number)) {
+    if (log->name.last == id_of(head.last) && log->name.times.high < head.reach.time &&
+        catalog.index_of(*log) != nullptr)
+      return put_with_reach(catalog.store(), log->name, head.reach);
+  }
+  return 0;
 }
 
 }  // namespace
 
 // Of two databases that come to an empty place at once, at least one sees the other at its second look.
-void admit(Store& store, const Pager& pager) {
+DatabaseName admit(Store& store, const Pager& pager) {
   const uint64_t id = pager.log().region().header().database_id;
   std::vector<DatabaseName> others = databases_in(store);
-  const auto has = [&](uint64_t wanted) {
-    return std::ranges::count(others, wanted, &DatabaseName::id) != 0;
-  };
-  if (has(id)) return;
-  if (const auto origin = ops::read_origin(pager.files().main(), id); origin && has(origin->database_id))
-    return void(put_object(store, DatabaseName{id, origin->database_id}.text(), {}));
+  const auto find = [&](uint64_t wanted) { return std::ranges::find(others, wanted, &DatabaseName::id); };
+  if (const auto own = find(id); own != others.end()) return *own;
+  if (const auto origin = ops::read_origin(pager.files().main(), id);
+      origin && find(origin->database_id) != others.end()) {
+    const DatabaseName name{id, origin->database_id};
+    put_object(store, name.text(), {});
+    return name;
+  }
   if (others.empty()) {
     put_object(store, DatabaseName{id}.text(), {});
     others = databases_in(store);
     std::erase_if(others, [&](const DatabaseName& other) { return other.id == id || other.origin != 0; });
-    if (others.empty()) return;
+    if (others.empty()) return {id};
     store.remove(DatabaseName{id}.text());
   }
   fail(Errc::invalid_argument, store.place(), "is the archive of another database than ", pager.path(),
@@ -48,7 +55,11 @@ RecordTime await_all_commits(const Pager& pager) {
 
 // The head is read first, so that a standby has caught up with it before it asks whether it has that commit.
 void LogStreamer::run_round(RecordTime base_time, bool insists) {
-  if (!has_end_) admit(store_, pager_);
+  // A head does not show that the rest is there: this archiver may have written it just after the place was emptied.
+  if (!admitted_ || !store_.get(admitted_->text())) {
+    admitted_ = admit(store_, pager_);
+    if (has_end_) doubt_base();
+  }
   const std::optional<Head> stored = read_head(store_);
   Reach reach;
   const std::optional<Error> is_cut_off = caught([&] { reach.time = await_all_commits(pager_); }, Errc::busy);
@@ -74,19 +85,18 @@ void LogStreamer::run_round(RecordTime base_time, bool insists) {
   stored_ = head_;
 }
 
+void LogStreamer::doubt_base() {
+  head_.base_time = 0;
+  news_.has_moved = true;
+}
+
 void LogStreamer::heed(const std::optional<Head>& stored) {
   const std::optional<Head> before = std::exchange(stored_, stored);
   if (tap_.holds(head_.last) != Holds::yes) has_end_ = false;
-  if (before && !stored) {  // all the rest may have gone too
-    head_.base_time = 0;
-    news_.has_moved = true;
-  }
-  if (!stored) return admit(store_, pager_);
+  if (before && !stored) doubt_base();  // all the rest may have gone too
+  if (!stored) return;
   head_.serial = std::max(head_.serial, stored->serial);
   const bool is_anothers_news = stored->writer != head_.writer && (!before || pack(*before) != pack(*stored));
-  // The place may have been emptied and given to another database.
-  if (is_anothers_news && tap_.holds(stored->last) != Holds::yes)
-    has_end_ = has_end_ && is_admitted(store_, pager_);
   if (has_end_ && (!is_anothers_news || stored->last.number < head_.last.number)) return;
   if (tap_.holds(stored->last) != Holds::yes) return;
   if (before && is_anothers_news) leaves_until_ = platform::now() + interval_ * 5 / 4;
@@ -96,7 +106,6 @@ void LogStreamer::heed(const std::optional<Head>& stored) {
 
 // The latest commit that ends a log object, or else a base's, that is in this database's log. With none, the log begins anew and needs a base.
 void LogStreamer::find_end() {
-  admit(store_, pager_);
   Catalog catalog(store_);
   std::vector<LogObject*> logs;
   for (const Base& base : catalog.bases()) head_.serial = std::max(head_.serial, base.name.serial);
@@ -119,6 +128,7 @@ void LogStreamer::find_end() {
     head_.last = tap_.begin_copy().last;
     news_.has_left_gap |= !catalog.bases().empty();
   }
+  if (stored_ && !stored_->last.is_same_commit(head_.last)) news_.bytes += keep_reach(catalog, *stored_);
   has_end_ = news_.has_moved = true;
   head_.base_time = 0;
   leaves_until_ = 0;

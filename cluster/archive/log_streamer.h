@@ -9,7 +9,7 @@
 namespace wharf::archive {
 
 // Errc::invalid_argument if the archive is another database's. One that was restored from that database is welcome.
-void admit(Store& store, const Pager& pager);
+DatabaseName admit(Store& store, const Pager& pager);
 
 // A time before which no commit was confirmed, on any host, that this one lacks. Errc::busy if its cluster does not answer.
 RecordTime await_all_commits(const Pager& pager);
@@ -33,6 +33,7 @@ class LogStreamer {
   bool is_leaving_it_to_another() const { return platform::now() < leaves_until_; }
 
  private:
+  void doubt_base();
   void heed(const std::optional<Head>& stored);
   void find_end();
   void write_commits(Reach reach);
@@ -43,6 +44,7 @@ class LogStreamer {
   platform::Nanos interval_;
   replica::Tap tap_{pager_};
   LogWriter writer_{pager_.log().region().page_bytes()};
+  std::optional<DatabaseName> admitted_;
   Head head_;
   bool has_end_ = false;        // whether the head's last commit is one to go on from
   std::optional<Head> stored_;  // as last read or written

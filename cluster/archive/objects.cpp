@@ -178,6 +178,15 @@ LogReader::LogReader(Store& store, const LogName& name) : body_(get_object(store
   require(finished(found, name.serial, header.reach) == name.text());
 }
 
+uint64_t put_with_reach(Store& store, const LogName& name, Reach reach) {
+  std::string body = get_object(store, name.text());
+  if (body.size() < sizeof(LogHeader)) fail_damaged(store, name.text(), "it has the wrong size");
+  auto header = load<LogHeader>(body.data());
+  header.reach = {std::max(header.reach.time, reach.time), std::max(header.reach.position, reach.position)};
+  wharf::store(body.data(), header);
+  return put_object(store, finished(name, name.serial, header.reach), body);
+}
+
 void LogWriter::begin(const Moment& parent) {
   last_ = parent_ = parent;
   name_ = name_after(parent);

@@ -118,4 +118,7 @@ class LogWriter {
   Buffer body_;
 };
 
+// Writes a copy of a log object that reaches further. Returns its size.
+uint64_t put_with_reach(Store& store, const LogName& name, Reach reach);
+
 }  // namespace wharf::archive

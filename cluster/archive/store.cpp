@@ -1,10 +1,12 @@
 #include "archive/store.h"
 
+#include "archive/s3_settings.h"
+
 namespace wharf::archive {
 
-std::unique_ptr<Store> open_store(const StoreOptions& options) {
+void check_settings(const StoreOptions& options) {
   const std::string& place = options.place;
-  if (place.starts_with("s3://")) return open_s3(options);
+  if (place.starts_with("s3://")) return void(S3Settings{options});
   // A mistyped address must not become a folder on the database's own disk.
   if (place.empty() || place.substr(0, place.find('/')).find(':') != std::string::npos) {
     fail(Errc::invalid_argument, concat('"', place, '"'),
@@ -14,7 +16,11 @@ std::unique_ptr<Store> open_store(const StoreOptions& options) {
   if (!options.endpoint.empty())
     fail(Errc::invalid_argument, place,
          "is a folder, and so has no endpoint; a bucket is s3://BUCKET/PREFIX");
-  return open_folder(options);
+}
+
+std::unique_ptr<Store> open_store(const StoreOptions& options) {
+  check_settings(options);
+  return options.place.starts_with("s3://") ? open_s3(options) : open_folder(options);
 }
 
 }  // namespace wharf::archive

@@ -48,6 +48,8 @@ struct StoreOptions {
   std::function<bool()> interrupted = [] { return false; };
 };
 
+// Errc::invalid_argument if they are malformed or incomplete. It does not look at the place.
+void check_settings(const StoreOptions& options);
 std::unique_ptr<Store> open_store(const StoreOptions& options);
 std::unique_ptr<Store> open_folder(const StoreOptions& options);
 std::unique_ptr<Store> open_s3(const StoreOptions& options);

@@ -3,9 +3,8 @@
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
-#include <future>
+#include <thread>
 
-#include "base/scope_exit.h"
 #include "exit.h"
 #include "formats/bytes.h"
 #include "host/archive_commands.h"
@@ -96,34 +95,28 @@ void add_etcd_options(CLI::App& app, EtcdOptions& etcd) {
       ->needs(certificate);
 }
 
-// A cluster must not lose a host for its archive's sake, so only a mistake in the settings ends this. A new standby has no
-// database until its first copy is whole.
+// A new standby has no database until its first copy is whole.
 void archive_patiently(const archive::ArchiverOptions& options) {
   for (std::string last_failure; !options.store.interrupted();
        platform::sleep_for(500 * platform::millisecond)) {
     try {
       if (std::filesystem::exists(options.database)) return archive::Archiver(options).run();
-    } catch (const Error& error) {
-      if (error.code() == Errc::invalid_argument) throw;
+    } catch (const std::exception& error) {
       if (std::exchange(last_failure, error.what()) != error.what())
         log_line("cannot archive yet: " + last_failure);
     }
   }
 }
 
-// Either ends the other.
+// A cluster must not lose a host for its archive's sake. So only malformed settings are refused, and before it serves.
 void run_both(ServiceOptions options, archive::ArchiverOptions archiving) {
-  std::atomic<bool> has_service_ended = false, has_archiver_ended = false;
-  options.engine.handle.interrupted = [&] { return has_archiver_ended.load(); };
-  archiving.store.interrupted = [&] { return has_service_ended || cli::stop_requested(); };
+  archive::check_settings(archiving.store);
   Service service(std::move(options));
-  std::future<void> archiver = std::async(std::launch::async, [&] {
-    const ScopeExit tell([&]() noexcept { has_archiver_ended = true; });
+  const std::jthread archiver([&](const std::stop_token& stop) {
+    archiving.store.interrupted = [stop] { return stop.stop_requested() || cli::stop_requested(); };
     archive_patiently(archiving);
   });
-  const ScopeExit tell([&]() noexcept { has_service_ended = true; });
   caught([&] { service.run(); }, Errc::interrupted);
-  archiver.get();
 }
 
 void add_relay_options(CLI::App& app) {
@@ -180,7 +173,11 @@ void add_relay_options(CLI::App& app) {
     archiving.base_pace.bytes_per_second = options.engine.copy_bytes_per_second;
     archiving.log = log_line;
     cli::catch_signals();
-    if (key->empty()) return archive::Archiver(archiving).run();
+    if (key->empty()) {
+      archive::Archiver archiver(archiving);
+      archiver.check_place();
+      return archiver.run();
+    }
 
     name_host(options.relay);
     if (observes->count() != 0) options.duty = Duty::follow;

@@ -1,8 +1,12 @@
 // Archivers and databases that are killed, paused, doubled, put back and restored.
+#include <sys/stat.h>
+#include <unistd.h>
+
 #include <fstream>
 #include <thread>
 
 #include "fixture.h"
+#include "wharf/operations.h"
 
 namespace wharf::archive::test {
 namespace {
@@ -88,6 +92,24 @@ TEST_F(Archivers, GoOnWithoutAGapAfterTheDatabaseHasCrashedAndClosedWithoutThem)
   for (const State& state : states) expect_restores(state);
 }
 
+TEST_F(Archivers, GoOnWithoutAGapAfterCrashesThatFollowACompaction) {
+  write();
+  take_base();
+  database_.reset();
+  for (int round = 0; round < 20; ++round) {
+    Process([&] {
+      if (round == 0) compact(database());
+      database().table(std::to_string(round));
+      raise(SIGKILL);
+    }).join();
+  }
+  const State state(database());
+  Relay relay(path_, place_);
+  relay.stop();
+  EXPECT_THAT(relay.log(), Not(HasSubstr("there is a gap")));
+  expect_restores(state);
+}
+
 TEST_F(Archivers, GoOnFromABaseIfTheHeadIsLost) {
   write();
   take_base();
@@ -96,6 +118,22 @@ TEST_F(Archivers, GoOnFromABaseIfTheHeadIsLost) {
   write(3);
   Relay(path_, place_).stop();
   expect_restores(state);
+}
+
+TEST_F(Archivers, WriteALostObjectAgainFromTheKeptLog) {
+  write();
+  take_base();
+  std::vector<State> states;
+  for (int round = 0; round < 3; ++round) {
+    states.push_back(write(3));
+    Relay(path_, place_).stop();
+  }
+  fs::remove(files_in("log").at(1));
+  const Relay relay(path_, place_);
+  await("a repair",
+        [&] { return count_of("filled a gap", relay.log()) + count_of("took a base", relay.log()) != 0; });
+  for (const State& state : states) expect_restores(state);
+  EXPECT_EQ(files_in("log").size(), 3U);
 }
 
 TEST_F(Archivers, KeepBothHistoriesOfADatabaseThatIsPutBack) {
@@ -120,6 +158,21 @@ TEST_F(Archivers, KeepBothHistoriesOfADatabaseThatIsPutBack) {
   EXPECT_EQ(periods(), 3U);
   expect_command({"archive", "list", place_}, 0, "went its own way after " + shared.point);
   for (const State& state : states) expect_restores(state);
+}
+
+TEST_F(Archivers, KeepTheIdleTimeAtTheEndOfAHistoryThatIsLeft) {
+  write();
+  database_.reset();
+  copy_database(path_, directory_.file("copy"));
+  take_base();
+  write();
+  Relay(path_, place_).stop();
+  const State idle(database());
+  Relay(path_, place_).stop();
+  database_.reset();
+  copy_database(directory_.file("copy"), path_);
+  take_base();
+  expect_restores(idle);
 }
 
 TEST_F(Archivers, ATimeAtWhichTwoCopiesWereInUseIsAmbiguous) {
@@ -211,6 +264,41 @@ TEST_F(Archivers, BeginAgainInAPlaceThatWasEmptied) {
   fs::rename(place_, directory_.file("moved"));
   await("a new base", [&] { return count_of("took a base", relay.log()) == 2; });
   expect_restores("latest", state);
+}
+
+// The archiver itself leaves such a head, if the place is emptied between its look and its write.
+TEST_F(Archivers, BeginAgainInAPlaceThatHasOnlyTheirHeadLeft) {
+  write(5);
+  const Relay relay(path_, place_);
+  await_archived();
+  for (const char* folder : {"base", "pages", "database"}) fs::remove_all(place_ + "/" + folder);
+  const State state = write(5);
+  await("a new base", [&] { return count_of("took a base", relay.log()) == 2; });
+  await_archived();
+  expect_restores("latest", state);
+  EXPECT_EQ(files_in("database").size(), 1U);
+}
+
+TEST_F(Archivers, ThatAreRootLeaveAnArchiveOfTheDatabasesOwnerToThatUser) {
+  constexpr uid_t user = 4001;
+  const auto expect_owner = [&](uid_t owner) {
+    for (const fs::directory_entry& entry : fs::recursive_directory_iterator(place_)) {
+      struct stat status {};
+      ASSERT_EQ(stat(entry.path().c_str(), &status), 0);
+      EXPECT_EQ(status.st_uid, owner) << entry.path();
+    }
+  };
+  write();
+  database_.reset();
+  if (geteuid() != 0 || chown(path_.c_str(), user, user) != 0) GTEST_SKIP() << "this needs root";
+  take_base();
+  expect_owner(0);
+
+  fs::remove_all(place_);
+  fs::create_directory(place_);
+  ASSERT_EQ(chown(place_.c_str(), user, user), 0);
+  take_base();
+  expect_owner(user);
 }
 
 TEST_F(Archivers, MakeNothingMoreReadableThanTheDatabase) {

@@ -36,6 +36,49 @@ TEST_F(ClusterArchive, GoesOnFromALoneDatabasesAndHasThePrimarysTimesThoughAStan
   EXPECT_EQ(files_in("base").size(), 1U);
 }
 
+TEST_F(ClusterArchive, HasTheGapThatANewStandbyLeftFilledByAHostThatKeptThoseCommits) {
+  write(5);
+  a_.expect_command({"init", "--key-out", key_}, 0, "is a primary now");
+  a_.start();
+  const Relay primarys(path_, place_);
+  await_archived();
+  primarys.signal(SIGSTOP);
+  std::vector<State> states{write(5), write(5)};
+  b_.relay_options = {"--join", a_.address(), "--archive", place_, "--archive-every", "10ms"};
+  b_.start();
+  b_.await_log("there is a gap");
+  b_.await_log("took a base");
+  primarys.signal(SIGCONT);
+  states.push_back(write(5));
+  await("the gap to be filled", [&] { return primarys.log().find("filled a gap") != std::string::npos; });
+  await_archived();
+  for (const State& state : states) expect_restores(state);
+  expect_restores("latest", states.back());
+}
+
+TEST_F(ClusterArchive, ThatIsAnotherDatabasesStopsNoRelay) {
+  const std::string other = directory_.file("other.db");
+  create_small(other).table("rows");
+  expect_command({"archive", "base", other, place_}, 0);
+  write(5);
+  a_.expect_command({"init", "--key-out", key_}, 0, "is a primary now");
+  a_.relay_options = {"--archive", "s4://mistyped"};
+  EXPECT_EQ(a_.run_relay().status, 2);
+
+  a_.relay_options = {"--archive", place_, "--archive-every", "20ms"};
+  b_.relay_options = {"--join", a_.address()};
+  a_.start();
+  a_.await_log("is the archive of another database");
+  b_.start();
+  const State state = write(5);
+  workload_.await_newest(b_);
+  await_status("is the archive of another database", 1);
+
+  fs::rename(place_, directory_.file("moved"));
+  await_archived();
+  expect_restores("latest", state);
+}
+
 TEST_F(ClusterArchive, HasEveryConfirmedCommitAndNoOtherAcrossFailovers) {
   const EtcdServer etcd;
   Site c{"c", key_};
