@@ -12,9 +12,40 @@ bool needs_rounds(const Region& region) {
   return awaits_relay(region) && node_settings(region).has(NodeSettings::by_quorum);
 }
 
+bool opens_any_files(const Pager& pager) {
+  return pager.options().read_only && pager.options().local_reads;
+}
+
+void await_members_files(const Pager& pager, bool is_relay) {
+  const Region& region = pager.log().region();
+  if (needs_rounds(region)) return;
+  const FileSet& files = pager.files();
+  const std::optional<uint64_t> id = read_quorum_file(files.path(), &files.main());
+  if (!id) return;
+  if (*id == unreadable_id)
+    fail_in_quorums_place(
+        Errc::incompatible, files.path(),
+        "holds files that are not that member's. This user cannot read its quorum file; give "
+        "that the database's rights");
+  if (*id != region.header().database_id)
+    fail_in_quorums_place(Errc::incompatible, files.path(),
+                          "holds another database; move that to another name");
+  for (const Deadline deadline = pager.deadline(); !is_relay && !needs_rounds(region);
+       platform::sleep_for(deadline.nap(Deadline::poll_interval))) {
+    deadline.check_interrupted(pager.path(), "the relay");
+    pager.log().catch_up();
+    if (deadline.passed()) {
+      fail_in_quorums_place(
+          Errc::busy, files.path(),
+          "holds files from before that quorum; start wharf-relay, which brings them up to date");
+    }
+  }
+}
+
 }  // namespace
 
 void await_latest(const Pager& pager, const Deadline& deadline) {
+  await_membership_for_final_answer(pager);
   const Region& region = pager.log().region();
   if (const Lookout* lookout = pager.files().lookout();
       lookout != nullptr && (awaits_relay(region) || lookout->has_session())) {
@@ -43,29 +74,11 @@ void await_latest(const Pager& pager, const Deadline& deadline) {
 }
 
 void await_membership(const Pager& pager, const Location& location) {
-  const Region& region = pager.log().region();
-  if (needs_rounds(region) || (pager.options().read_only && pager.options().local_reads)) return;
-  const FileSet& files = pager.files();
-  const std::optional<uint64_t> id = read_quorum_file(files.path(), &files.main());
-  if (!id) return;
-  if (*id == unreadable_id)
-    fail_in_quorums_place(
-        Errc::incompatible, files.path(),
-        "holds files that are not that member's. This user cannot read its quorum file; give "
-        "that the database's rights");
-  if (*id != region.header().database_id)
-    fail_in_quorums_place(Errc::incompatible, files.path(),
-                          "holds another database; move that to another name");
-  for (const Deadline deadline = pager.deadline(); !location.is_for_relay && !needs_rounds(region);
-       platform::sleep_for(deadline.nap(Deadline::poll_interval))) {
-    deadline.check_interrupted(pager.path(), "the relay");
-    pager.log().catch_up();
-    if (deadline.passed()) {
-      fail_in_quorums_place(
-          Errc::busy, files.path(),
-          "holds files from before that quorum; start wharf-relay, which brings them up to date");
-    }
-  }
+  if (!opens_any_files(pager)) await_members_files(pager, location.is_for_relay);
+}
+
+void await_membership_for_final_answer(const Pager& pager) {
+  if (opens_any_files(pager)) await_members_files(pager, false);
 }
 
 RoleInfo role_of(const Log& log) {

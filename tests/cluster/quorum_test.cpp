@@ -314,6 +314,26 @@ TEST_F(OldFiles, AnswerNobodyAtAMembersNameUntilTheyHaveCaughtUp) {
   check({&a_, &b_, &c_});
 }
 
+TEST_F(OldFiles, GiveALocalReaderNoFinalAnswerUntilTheyHaveCaughtUp) {
+  const wharf::Point confirmed = b_.open().snapshot().point();
+  for (const char* stage : {"lone", "lagging"}) {
+    SCOPED_TRACE(stage);
+    take_down();
+    std::filesystem::remove_all(a_.home());
+    put_back(stage);
+    Database reader = Database::open(a_.path(), {.read_only = true, .timeout = 500ms, .local_reads = true});
+    const auto is_refused = testing::ThrowsMessage<Error>(HasSubstr("from before that quorum"));
+    EXPECT_THAT([&] { return reader.snapshot(Freshness::latest()); }, is_refused);
+    EXPECT_THAT([&] { return reader.holds(confirmed); }, is_refused);
+
+    Database patient = Database::open(a_.path(), {.read_only = true, .local_reads = true});
+    a_.start();
+    EXPECT_GE(patient.snapshot(Freshness::latest()).point().number, confirmed.number);
+    EXPECT_TRUE(patient.holds(confirmed));
+    await_whole();
+  }
+}
+
 TEST_F(OldFiles, RejoinByWhatAMemberSaysIfTheWholeFolderWasPutBack) {
   for (const char* stage : {"lone", "lagging"}) {
     SCOPED_TRACE(stage);
