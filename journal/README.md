@@ -120,6 +120,7 @@ then, so go by [the manual](../README.md#documents) for how Wharf works today. [
 | [backup](backup.md) | What pages' stamps can tell a backup or a watcher |
 | [increments](increments.md) | Incremental backups that read only what changed |
 | [archive](archive.md) | Restoring any moment |
+| [archive-independent-check](archive-independent-check.md) | Restores against a record, under faults |
 | [verify-and-dumps](verify-and-dumps.md) | What `verify` and `load` accept |
 | [load-inputs](load-inputs.md) | The formats that `wharf load` reads |
 | [parallel-check](parallel-check.md) | Checking on several cores |
