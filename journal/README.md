@@ -186,4 +186,5 @@ then, so go by [the manual](../README.md#documents) for how Wharf works today. [
 | [bugs-from-the-search-of-format-3](bugs-from-the-search-of-format-3.md) | The first wide search of format 3 |
 | [scripts-after-format-3](scripts-after-format-3.md) | Old bugs' scripts, run on format 3 |
 | [independent-check-of-0.4](independent-check-of-0.4.md) | Release 0.4 against its promises, on one host |
+| [independent-check-of-0.5](independent-check-of-0.5.md) | Release 0.5 against its promises, on one host |
 | [standbys-independent-check](standbys-independent-check.md) | Standbys against their promises |
