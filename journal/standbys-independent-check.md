@@ -73,3 +73,49 @@ One early run reported 856 lost commits. The checker had judged by a host that w
 
 Not tried: real machines, a machine restored with its memory, clock errors, damaged frames, https for etcd, mixed releases, databases over 100 MB, or the peak rate.
 Each cluster made 200 to 1,000 commits a second. With a member of etcd frozen together with the primary, a failover took 0.5 to 3.4 s.
+
+## A second check, for 0.5.0
+
+Another person who had written none of the code aimed the same checker at what was new, and read the spare's code. **That found one loss and one stale answer, which are both fixed.**
+Each host now also had a reader without write access.
+
+| the find | what was done |
+|---|---|
+| **A loss, with two primaries.** A standby was replaced under its name, while the old machine still reached the primary's spare, but not etcd. The primary's relay was then paused, and cut off from the others. They elected, and the spare went on confirming with the old machine. Two runs of two lost 1,767 and 1,940 commits | f966ee189: a commission names each voter's session, and the relay ends its spare before it sends anything to a newer one. Five runs of five then lost nothing |
+| **A stale answer.** On files from before the quorum, a read-only handle with local reads skipped the quorum file. Its snapshot of the latest commit was old, and `holds` denied a confirmed commit | Both calls now make that check |
+| A former primary cannot take back a commit that changed a page which is damaged there, so its relay ends at every start. Both runs that met this then stopped for good, since their other faults made the election wait for that host | A known issue. The checker now gives that host an empty folder, though the last run never needed to |
+| A host that replaces another starves, while the old one reaches the primary but not etcd | A known issue |
+| A spare that is paused before its `exec` keeps its dead relay's lock | A known issue |
+| A spare ends if a pause interrupts its greeting, and the next starts only after 10 s. A relay of 0.4.0 refuses a spare for its name. An onlooker's `snapshot_expired` blames a limit or the disk | Nothing, but the guide names the second |
+
+The loss was found by reading, and then given a fault of its own. No random run had two machines with one name, and the protocol's simulator has none.
+To tell the spare of the new session would not have been enough, since it can be paused before it reads that. The price is a new spare whenever a voter's relay restarts.
+The relay waits for the old one to die, and that was not timed.
+
+### The last run
+
+It ran c9b95d932 on fifteen quorums, seven at a time, for nine minutes. There were **1,485 failovers, 878,336 confirmed commits and about 230,000 fresh reads, with no violation.**
+Up to 473 of the failovers were planned switches. The load had 2,498 large transactions, 1,706 bulk loads, 667 compactions and 157,775 snapshots by onlookers.
+Every host passed `check` in the end. Earlier runs had 452 failovers at 25430d786, and 774 with the first fix.
+
+| fault | times |
+|---|---|
+| a host killed; its relay killed or ended; its spare; some workers; all hosts | 309; 340; 33; 49; 4 |
+| a host paused; its relay; its spare; both, through up to three elections; each in quick turns | 171; 359; 28; 218; 100 |
+| a spare cut off while it stood in; one woken after its relay's death | 146; 12 |
+| a host cut off; in one direction; single links | 550; 173; 12 |
+| a power cut, of one, two or three hosts | 120 |
+| an old disk; an empty one; either, while the other holders are away; files from before the quorum | 77; 8; 27; 50 |
+| a fault during a copy, of 216 copies; a byte of one host's main file overwritten | 19; 1,803 |
+| a full disk; etcd killed or paused; a rolling upgrade from 0.4.0 | 11; 49; 1, and 2 earlier |
+
+The checker can fail. It reported 977 lost commits after a forced promotion, and 163 when the quorum file was deleted too. It caught a spare that was changed to release readers by itself,
+and one that confirmed by itself. **It missed `spare_outlasts_epoch` in 38 failovers,** so only the simulator guards that rule.
+
+### Two puzzles from the spare's own run
+
+- **Two bulk loads gave `not_found`.** With two loaders, one drops the table that the other has just made. The checker now records such drops in the database, and they account for every such failure since.
+- **Processes of two clusters got SIGHUP at one instant.** On the test's machine, stopped processes get that when the shell command which left them in the background ends.
+  A script with no Wharf in it showed the same. The spare makes no process group, and sends no signal.
+
+Not tried: real machines, a machine restored with its memory, clock errors, damaged frames, https, several members of etcd, a downgrade, the archive beside a cluster, databases over 100 MB, the peak rate, or sanitizers.
