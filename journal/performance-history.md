@@ -1,6 +1,6 @@
 # Performance of earlier commits
 
-The figures of [0.2.0](#release-020) and [0.3.0](#release-030) are at the end, after those of [format 2 at the switch](#format-2-at-the-switch) and of [the work on it](#the-roofline-work-against-earlier-commits).
+The figures of [0.2.0](#release-020), [0.3.0](#release-030) and [0.4.0](#release-040) are at the end, after those of [format 2 at the switch](#format-2-at-the-switch) and of [the work on it](#the-roofline-work-against-earlier-commits).
 What comes before those was `docs/performance.md` until 0.2.0. Every figure in that is of format 1, and "now" means 0.1.0. It stays for its goals, its misses and the
 situations that have not been timed since. [Today's figures](../docs/performance.md) are elsewhere. Its two plots are in `docs/` at commit 5261867.
 
@@ -683,3 +683,111 @@ Commit 005f3f0 (0.2.4) and commit 98eac912 (0.3.0) ran in turn, three times each
 
 The log grows, and is filled with zeros, for about the first 15 s of the main job. Sampled seconds had a p99 of 2.0 to 4.2 in that time. Afterwards most had 0.9 to 1.6, and the worst 6.8.
 Opening, committing once and closing is a third slower than in 0.2.4. Opening beside thousands of other handles is slower too, since each handle holds more file locks.
+
+## Release 0.4.0
+
+These were in `docs/performance.md` until 0.5.0.
+
+The machines are 32-core AMD EPYC guests with 128 GiB of memory and ext4 without a journal, which ran nothing else. Their hosts have other tenants. *Steal* is the time that
+the guest's processors waited for the host's, as a share of the time that they ran. Everything was built with `-O2 -DNDEBUG`, with default options. Every run checked every answer, and none was wrong.
+No run is left out, and times are in milliseconds. [Running the benchmarks](../docs/benchmarks.md) defines the workload and the terms.
+
+**No run here counts as [sustained](../docs/benchmarks.md#the-figures).** None had a warm-up, and each began with a new log, which is filled with zeros as it grows. That takes about 15 s of the main job, and slows the short runs most.
+
+### The main job, in 0.4.0
+
+`wharf-bench gateway --gb 40 --rate 25000 --faults --seconds 96`, with 48 processes, on commit 20c8c17e. The three runs shared one file, which took 203 s to load.
+
+| | first | second | third | aim |
+|---|--:|--:|--:|---|
+| p50 | 0.42 | 0.43 | 0.45 | |
+| **p99** | **1.34** | **1.34** | **1.44** | twice the floor: missed |
+| the floor's p99 | 0.40 | 0.35 | 0.42 | |
+| p99.9 | 2.9 | 2.7 | 2.9 | 3: met |
+| p99 of the worst second, always the first | 4.9 | 6.4 | 3.3 | |
+| longest wait | 13 | 15 | 12 | |
+| arrivals dropped or left out | 3.6% | 3.0% | 2.4% | under 5% |
+| CPU a commit, µs | 168 | 170 | 173 | 100: missed |
+| device bytes a commit | 3,343 | 3,393 | 3,393 | |
+| peak of the side files, MB | 705 | 713 | 763 | |
+| log resets | 12 | 12 | 11 | |
+| reopening after all are killed | 281 | 239 | 344 | |
+| steal, with the runs of the next section | 0.6% | 1.1% | 1.8% | |
+
+The rate held each time, and the checkpoint backlog did not grow. The runs fall short of sustained only because no 60 s report finished at its pace; the faults hit the report too.
+The journal has [the budget of a commit's wait](flush-budget.md#the-budget).
+
+### Saturated, crowded and on a cloud volume, in 0.4.0
+
+These short bursts of `wharf-bench gateway --gb 40` followed each run above, on the same file and commit.
+
+| options | figure | first | second | third | the hardware's limit | aim |
+|---|---|--:|--:|--:|--:|---|
+| `--seconds 8` | commits/s | 78,045 | 79,452 | 79,888 | about 320,000 | 130,000: missed |
+| | p99 | 1.6 | 1.5 | 1.4 | | |
+| `--processes 200 --seconds 8` | commits/s | 121,110 | 110,875 | 116,576 | about 1,000,000 | 250,000: missed |
+| | p99 | 3.3 | 3.8 | 3.4 | | |
+| `--processes 200 --rate 100000 --faults --seconds 10` | p99 | 32 | 38 | 112 | 0.45 | 3: missed |
+| | p50 | 1.2 | 1.6 | 9.3 | | |
+| | the rate held | yes | yes | **no** | | |
+| `--rate 25000 --faults --seconds 12`, on the cloud volume | p99 | 21 | 24 | 22 | 5.6 | twice the floor: missed |
+| | p50 | 4.0 | 4.3 | 4.5 | | |
+| | the rate held | **no** | yes | yes | | |
+
+The cloud volume is simulated. A cgroup caps the workers at 3,000 write requests and 125 MB a second, and a preloaded library makes each sync last 1 ms. Reads and the kernel's own write-back are not capped.
+In its first run no wait passed 46 ms, but the faults took over 5% of the arrivals. [Single, longer runs on 2 GB](flush-budget.md#what-is-left) did better in all four cases.
+
+### Against 0.3.0, in 0.4.0
+
+Commit 7bd5ec8d (0.3.0) and commit 69c7b2d6 ran in turn, three times each, and each on its own file of `--gb 4`. These are short bursts. Steal was at most 0.6%.
+
+| `wharf-bench` | 0.3.0 | 0.4.0 |
+|---|---|---|
+| **`gateway --rate 25000 --faults --seconds 25`, p99** | 2.36; 1.95; 2.16 | **1.33; 1.47; 1.31** |
+| the same, p99.9 | 12.5; 9.2; 10.5 | 3.1; 3.4; 3.5 |
+| the same, the floor's p99 | 0.46; 0.50; 0.39 | 0.43; 0.40; 0.39 |
+| the same, µs of CPU a commit | 178; 169; 175 | 167; 168; 161 |
+| the same, device bytes a commit | 3,265; 3,465; 3,518 | 3,548; 3,614; 3,713 |
+| the same for 8 s on the cloud volume, p99 | 25; 37; 24 | 19; 19; 20 |
+| `gateway --seconds 6`, thousands of commits/s | 70; 61; 69 | 85; 82; 77 |
+| the same, µs of CPU a commit | 185; 203; 193 | 117; 124; 126 |
+| `single-writer --seconds 1.5`, commits/s | 4,337; 4,097; 4,216 | 4,968; 4,978; 4,100 |
+| the same, the ideal rate | 8,495; 6,854; 7,360 | 7,039; 8,035; 5,252 |
+| `open-commit-close --seconds 1`, p50 | 6.9; 7.5; 7.5 | 5.8; 6.4; 6.3 |
+
+### Pipelines and the feed, in 0.4.0
+
+`wharf-bench gateway --gb 4`, on commit 69c7b2d6, in three short bursts each.
+
+| options | figure | | aim |
+|---|---|---|---|
+| `--processes 12 --deferred 1024 --batch 32 --seconds 6` | thousands of commits/s | 388; 350; 279 | 500: missed |
+| | the same in the best second | 482; 442; 347 | |
+| `--pause 2.5 --situation feed@4` | thousands of commits/s, the mean of before and after | 85; 90; 86 | |
+| | the same with every table [fed](../docs/feed.md), and a consumer | 65; 61; 58 | |
+| | the feed's cost | 23%; 32%; 32% | 15%: missed |
+| `--rate 25000 --pause 0.5 --situation feed@4:faults` | p99 from a commit's return to its consumer | 0.23; 0.25; 0.29 | 5: met |
+| | the writers' p99 meanwhile | 1.3; 1.6; 1.6 | |
+
+### Figures on other pages, in 0.4.0
+
+These were taken on the same kind of guest, while 0.4.0 was being made.
+
+| subject | commit | result |
+|---|---|---|
+| [Standbys](standbys-relay.md#figures) | b8f32e8e | Lag and failover meet their aims. A quorum misses its rate and its p99 |
+| [Thousands of processes](crowds.md#what-each-change-gave) | near d2e1ead7 | Idle ones cost little, and opening beside them is quick. 4,000 workers miss their p99 |
+| [Short-lived programs](short-and-small.md#open-commit-once-close) | near d2e1ead7 | Slower than on SQLite alone, and quicker in a crowd |
+| [Data larger than memory](sweeps-beyond-memory.md#figures) | near f51f63f4 | The main job held its rate in bursts, on five times its memory |
+| [Gets against LMDB](point-reads.md#against-lmdb) | 0.3.0 | Half to three quarters of LMDB's rate. The aim is to match it |
+| [SQLite's programs](../docs/sqlite.md#speed) | see the page | Far shorter waits, and a higher rate where syncs are slow |
+| [Node](../docs/node.md#speed) | c7d2c8b6 | Several times the commits of `lmdb` across processes, and fewer updates within one |
+
+## Timing 0.5.0 on a busy host
+
+[The main job's runs](../docs/performance.md#the-main-job) met a busy host, and were not repeated. That steal caused their slow spells is our reading: it was counted for each round, and not by the second.
+This release's first run was slow for its first 5 s only, just after a run of 0.4.0 that had fallen behind. The floor, which has no engine, rose in both.
+
+The last round ended with two minutes beside an archiver, on 2 GB at 25,000/s with faults, with the archive in memory. It was to show whether [the kept log's growth](archive.md#figures) raises the writers' p99, and it could not.
+At 70% steal, p99 was 495 and 772 ms in two periods before the archiver began, and 377 to 4,261 in four after. Still, the archive lagged by at most 1.23 s, had no gap, and restored the right rows.
+Its base was restored at 456 MB/s, and 2.9 million more commits added 5.2 s.
