@@ -1,4 +1,4 @@
-# Nothing here is linked into the library or the wharf command (docs/standbys-internals.md).
+# Nothing here is linked into the library or the wharf command (docs/internals/standbys-internals.md).
 file(GLOB protocol_sources CONFIGURE_DEPENDS protocol/*.cpp)
 add_library(wharf_cluster_protocol STATIC ${protocol_sources})
 target_include_directories(wharf_cluster_protocol PUBLIC .)

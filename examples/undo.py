@@ -1,4 +1,4 @@
-"""Undoes what one deploy wrote, and keeps what others wrote meanwhile. docs/feed.md explains it.
+"""Undoes what one deploy wrote, and keeps what others wrote meanwhile. docs/guide/feed.md explains it.
 
 Usage: undo.py DATABASE
 """

@@ -111,7 +111,7 @@ which the header's own flags allow, so it was left.
 
 ## Each promise and its check
 
-*Sim* is [the simulator](../docs/simulator.md). Names with hyphens are verdicts of [the torture test](../docs/torture.md). The rest are tests.
+*Sim* is [the simulator](../docs/internals/simulator.md). Names with hyphens are verdicts of [the torture test](../docs/internals/torture.md). The rest are tests.
 
 | promise | recorded and judged by |
 |---|---|
@@ -160,7 +160,7 @@ which the header's own flags allow, so it was left.
 - **A stall that spans a kill of everyone.** Stalls are measured within calls, and the kill ends them all.
 - **Waits near an exclusive transaction.** The torture test excuses any stop during that whole call, even while it only queues.
 - **Plain copies under random faults.** `Mixtures` blends the files of scripted sessions. Neither the simulator nor torture makes copies.
-- **A full copy-on-write file system under random faults.** It is among [the assumptions](../docs/promises.md#what-they-rest-on).
+- **A full copy-on-write file system under random faults.** It is among [the assumptions](../docs/reference/promises.md#what-they-rest-on).
 - **Failed write-backs on a real disk under random faults.** Only the scripted tests of `tests/platform/` have them.
 - **More paused checkpointers than a simulated run has processes.**
 - **The log file's size under random faults.** Those runs judge the backlog; only the scripted tests look at the file.
@@ -309,8 +309,8 @@ that it touched has changed. A check of names that was put off is made before th
 
 ## The final check
 
-A model that wrote none of the engine listed the promises of the project's requirements and of [promises.md](../docs/promises.md), and judged the records of
-dd73bec against them. [torture.md](../docs/torture.md#results) has the method; there were 259 cuts. No run failed, and none was repeated.
+A model that wrote none of the engine listed the promises of the project's requirements and of [promises.md](../docs/reference/promises.md), and judged the records of
+dd73bec against them. [torture.md](../docs/internals/torture.md#results) has the method; there were 259 cuts. No run failed, and none was repeated.
 *Visitors* are the short-lived processes described [above](#the-first-audit-of-format-2).
 
 | promise | check | verdict |

@@ -1,7 +1,7 @@
 # Bugs found
 
 Every fault in the engine that testing found after the code was first thought to work. Most tests named without
-a prefix are under `sim.regression.`, and keep the old behaviour as a planted bug ([simulator.md](../docs/simulator.md)).
+a prefix are under `sim.regression.`, and keep the old behaviour as a planted bug ([simulator.md](../docs/internals/simulator.md)).
 
 | | what went wrong | found by | fix | test |
 |---|---|---|---|---|

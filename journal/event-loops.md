@@ -48,7 +48,7 @@ Node's own pool was not used for commits: an update holds its thread while the b
 Updates are not merged into one transaction, as the package `lmdb` does. That would make a lone process quicker, but one update's conflict or failure would be all of theirs, and the feed would show them as one commit.
 Plain writes skip the main thread altogether.
 
-On an idle guest, 16 processes made 6.8 to 7.6 times `lmdb`'s puts and 6.1 to 6.5 times its updates, against a target of three ([the figures](../docs/node.md#speed)). The price of lending shows in one process with 100 updates
+On an idle guest, 16 processes made 6.8 to 7.6 times `lmdb`'s puts and 6.1 to 6.5 times its updates, against a target of three ([the figures](../docs/reference/node.md#speed)). The price of lending shows in one process with 100 updates
 under way: 6,000 a second, or 160 µs each, where plain writes reach 60,000 and `lmdb` 26,000. Three changes were then timed, each by itself, in three alternated runs:
 
 | change | thousands a second, before | after |

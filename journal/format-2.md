@@ -1,7 +1,7 @@
 # Format 2
 
 **This is history: the design as it stood before the switch.** The reasons still hold, but the bytes below are not the released ones.
-[format.md](../docs/format.md), [main-file.md](../docs/main-file.md) and [checkpoints.md](../docs/checkpoints.md) describe what was built.
+[format.md](../docs/internals/format.md), [main-file.md](../docs/internals/main-file.md) and [checkpoints.md](../docs/internals/checkpoints.md) describe what was built.
 
 | part of this page | what became of it |
 |---|---|

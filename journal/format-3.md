@@ -14,7 +14,7 @@ LMDB 0.9.24 says `MDB_VERSION_MISMATCH` if bit 3 of byte 10 is set and its magic
 offset 8. The version 0x80003 would do, but they would print "524291". 3,000,000 has that bit too, and reads as a 3. All three old releases say "has format version 3000000, but this
 Wharf reads version 2 (or 1); upgrade Wharf", and change no byte.
 
-Flags stand in the identity, both marks, each opening and the root. docs/format.md says which of them each planned addition would take.
+Flags stand in the identity, both marks, each opening and the root. docs/internals/format.md says which of them each planned addition would take.
 
 ## Upgrading format 2
 

@@ -8,7 +8,7 @@ rows leaking or a table dropped, and two more showed a service locked out or kil
 
 ## What replaced it
 
-docs/rights.md has the rules. Commit 6f909ae did the outputs and links, and 9794d609 the log. `rights`, `output`, `side_files` and the new `log_file` went from
+docs/guide/rights.md has the rules. Commit 6f909ae did the outputs and links, and 9794d609 the log. `rights`, `output`, `side_files` and the new `log_file` went from
 1,399 lines to about 1,140, and part of that came from the shared state leaving the disk. The review had expected about 840 fewer. Copying an access list to a
 file with another owner, comparing two lists, and the locks that fence a paused remover all had to stay.
 

@@ -53,7 +53,7 @@ Writers alone then lost nothing in 39 such cuts, nor did 0.4.0's in 34, nor a pl
 ## The tester's own mistakes
 
 - **The judge was changed once.** It had demanded that whatever a restored backup holds outlive a cut. But a backup takes commits in doubt on purpose, so where flushes fail it no longer demands that. The 149 cuts came after this change.
-  Only the journal and an error's text had said so; [onlookers.md](../docs/onlookers.md#what-it-sees) now does.
+  Only the journal and an error's text had said so; [onlookers.md](../docs/guide/onlookers.md#what-it-sees) now does.
 - My first guess at the first find was that the onlooker ignored a failed sync.
 - One run failed because a client's ordinary exit was taken for a crash. Two failed when their clients got `SIGHUP`, as the shell that had started them ended.
 

@@ -1,6 +1,6 @@
 # Mirrors of the catalogue
 
-[main-file.md](../docs/main-file.md#mirrors) describes the result.
+[main-file.md](../docs/internals/main-file.md#mirrors) describes the result.
 
 ## The problem
 

@@ -5,7 +5,7 @@ lacks, and an incremental backup could build on a base that it never had. Releas
 boot and the disk, and then skipped positions by the clock. That took about 550 lines, made calls wait for the clock, and left eight known issues.
 
 **The design** (b219242d). Commits are numbered. Each session draws a tag, and its first commit lists the epoch before it in the database's pages.
-A token holds the tag and the number. docs/transactions.md describes it.
+A token holds the tag and the number. docs/internals/transactions.md describes it.
 
 ## Choices
 

@@ -17,8 +17,8 @@ Since then each commit checks its files, which adds about 4 µs: little on a dis
 but a lone writer on tmpfs is 1.7 times slower ([journal](open-and-close.md)).
 
 Options are the defaults, and no run of Wharf gave a wrong answer. **A figure is from one run unless several are shown.**
-[Running the benchmarks](../docs/benchmarks.md) defines the terms. The series and commands named here are those of
-commit 6de8f10, whose `docs/benchmarks.md` describes them.
+[Running the benchmarks](../docs/reference/benchmarks.md) defines the terms. The series and commands named here are those of
+commit 6de8f10, whose `docs/reference/benchmarks.md` describes them.
 
 | machine | both are 32-core virtual machines with 125 GB of memory, on ext4 without a journal |
 |---|---|
@@ -563,7 +563,7 @@ of 18 and 58, and no other passed 3.4. No floor is given there, since its probe 
 ### Beside the peers, in 0.2.0
 
 `wharf-bench gateway --gb 2 --seconds 6 --engine E`, saturated and in turn. These are short bursts on small data. Wharf had a fresh load each time, and the peers one each.
-[The peers' settings](../docs/benchmarks.md#series) are those of `sqlite-mmap`, `lmdb`, `bdb` and `rocksdb`. † marks a steal of 1% to 5%.
+[The peers' settings](../docs/reference/benchmarks.md#series) are those of `sqlite-mmap`, `lmdb`, `bdb` and `rocksdb`. † marks a steal of 1% to 5%.
 
 | engine | commits/s | p99 | longest wait | device bytes a commit |
 |---|--:|--:|--:|--:|
@@ -600,7 +600,7 @@ On the aged 40 GB file, a scan read 5.7 million rows a second once the file was 
 
 ### Bystanders, in 0.2.0
 
-1 GB at 25,000/s with no report, as [situations](../docs/benchmarks.md#situations) 3 s apart. The figures are the bystanders' p99 in two runs. The second‡ had a steal of 1.3%.
+1 GB at 25,000/s with no report, as [situations](../docs/reference/benchmarks.md#situations) 3 s apart. The figures are the bystanders' p99 in two runs. The second‡ had a steal of 1.3%.
 
 | beside | before | during | after | it took |
 |---|--:|--:|--:|--:|
@@ -690,9 +690,9 @@ These were in `docs/performance.md` until 0.5.0.
 
 The machines are 32-core AMD EPYC guests with 128 GiB of memory and ext4 without a journal, which ran nothing else. Their hosts have other tenants. *Steal* is the time that
 the guest's processors waited for the host's, as a share of the time that they ran. Everything was built with `-O2 -DNDEBUG`, with default options. Every run checked every answer, and none was wrong.
-No run is left out, and times are in milliseconds. [Running the benchmarks](../docs/benchmarks.md) defines the workload and the terms.
+No run is left out, and times are in milliseconds. [Running the benchmarks](../docs/reference/benchmarks.md) defines the workload and the terms.
 
-**No run here counts as [sustained](../docs/benchmarks.md#the-figures).** None had a warm-up, and each began with a new log, which is filled with zeros as it grows. That takes about 15 s of the main job, and slows the short runs most.
+**No run here counts as [sustained](../docs/reference/benchmarks.md#the-figures).** None had a warm-up, and each began with a new log, which is filled with zeros as it grows. That takes about 15 s of the main job, and slows the short runs most.
 
 ### The main job, in 0.4.0
 
@@ -764,7 +764,7 @@ Commit 7bd5ec8d (0.3.0) and commit 69c7b2d6 ran in turn, three times each, and e
 | `--processes 12 --deferred 1024 --batch 32 --seconds 6` | thousands of commits/s | 388; 350; 279 | 500: missed |
 | | the same in the best second | 482; 442; 347 | |
 | `--pause 2.5 --situation feed@4` | thousands of commits/s, the mean of before and after | 85; 90; 86 | |
-| | the same with every table [fed](../docs/feed.md), and a consumer | 65; 61; 58 | |
+| | the same with every table [fed](../docs/guide/feed.md), and a consumer | 65; 61; 58 | |
 | | the feed's cost | 23%; 32%; 32% | 15%: missed |
 | `--rate 25000 --pause 0.5 --situation feed@4:faults` | p99 from a commit's return to its consumer | 0.23; 0.25; 0.29 | 5: met |
 | | the writers' p99 meanwhile | 1.3; 1.6; 1.6 | |
@@ -780,8 +780,8 @@ These were taken on the same kind of guest, while 0.4.0 was being made.
 | [Short-lived programs](short-and-small.md#open-commit-once-close) | near d2e1ead7 | Slower than on SQLite alone, and quicker in a crowd |
 | [Data larger than memory](sweeps-beyond-memory.md#figures) | near f51f63f4 | The main job held its rate in bursts, on five times its memory |
 | [Gets against LMDB](point-reads.md#against-lmdb) | 0.3.0 | Half to three quarters of LMDB's rate. The aim is to match it |
-| [SQLite's programs](../docs/sqlite.md#speed) | see the page | Far shorter waits, and a higher rate where syncs are slow |
-| [Node](../docs/node.md#speed) | c7d2c8b6 | Several times the commits of `lmdb` across processes, and fewer updates within one |
+| [SQLite's programs](../docs/guide/sqlite.md#speed) | see the page | Far shorter waits, and a higher rate where syncs are slow |
+| [Node](../docs/reference/node.md#speed) | c7d2c8b6 | Several times the commits of `lmdb` across processes, and fewer updates within one |
 
 ## Timing 0.5.0 on a busy host
 

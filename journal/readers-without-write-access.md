@@ -8,7 +8,7 @@ Until 0.4.0 such a reader recovered into its own memory, and held a lock that ke
 | Have a member read for it | Not built. That is a server, and a paused member stops it |
 | **Follow the files** | Chosen. It asks nothing new of a commit or a flush |
 
-[protocol.md](../docs/protocol.md#onlookers) has the result.
+[protocol.md](../docs/internals/protocol.md#onlookers) has the result.
 
 ## What the first design got wrong
 

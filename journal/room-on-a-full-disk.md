@@ -17,7 +17,7 @@ Format 2 kept a reserve in the main file, and [that held in the simulator](build
 ## The rule
 
 Each file has a reserve that only a checkpoint may use, and a commit that is refused first makes the log as short as it can be.
-[checkpoints.md](../docs/checkpoints.md#room) has the result. The choices, none of whose losers was built:
+[checkpoints.md](../docs/internals/checkpoints.md#room) has the result. The choices, none of whose losers was built:
 
 | question | chosen | instead of |
 |---|---|---|

@@ -1,6 +1,6 @@
 # The root, the map and the free blocks as trees of sheets
 
-[main-file.md](../docs/main-file.md) describes the result.
+[main-file.md](../docs/internals/main-file.md) describes the result.
 
 ## The problem
 

@@ -1,7 +1,7 @@
 # The engine's side of standbys
 
 The protocol in `cluster/` asks the engine for commits by number, a confirmed position that can lag the durable one, an undo with workers
-attached, and a role that the files remember. [protocol.md](../docs/protocol.md#standbys) describes what was built. This is why.
+attached, and a role that the files remember. [protocol.md](../docs/internals/protocol.md#standbys) describes what was built. This is why.
 
 All times are from a 32-core guest that eight other jobs kept at a load of 35 to 70, so only the alternation within a row means much.
 

@@ -38,7 +38,7 @@ The machine was busier in the second run, which also makes batches larger. On a 
 
 ## Figures
 
-Commit b8f32e8e on an otherwise idle 32-core guest, with `wharf-bench gateway --gb 0.5 --report-seconds 5` and the situations of [benchmarks.md](../docs/benchmarks.md#situations).
+Commit b8f32e8e on an otherwise idle 32-core guest, with `wharf-bench gateway --gb 0.5 --report-seconds 5` and the situations of [benchmarks.md](../docs/reference/benchmarks.md#situations).
 **All three hosts shared one disk**, and talked over loopback. Each period lasted about 4 s, so these are bursts, from one or two runs. Every answer was right. The floor's p99 was 0.39 to 0.48 ms.
 
 | at 25,000/s with the workers' faults | p50, ms | p99, ms | target |

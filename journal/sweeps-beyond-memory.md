@@ -1,6 +1,6 @@
 # Sweeps when the data is larger than memory
 
-[checkpoints.md](../docs/checkpoints.md#sweeps) describes the result.
+[checkpoints.md](../docs/internals/checkpoints.md#sweeps) describes the result.
 
 ## The problem
 

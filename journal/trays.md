@@ -1,6 +1,6 @@
 # Trays for sparse changes
 
-[main-file.md](../docs/main-file.md#trays) describes the result.
+[main-file.md](../docs/internals/main-file.md#trays) describes the result.
 
 ## The problem
 

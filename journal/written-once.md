@@ -1,6 +1,6 @@
 # Loads and large values, written once
 
-[checkpoints.md](../docs/checkpoints.md#pages-that-are-written-once) describes the result.
+[checkpoints.md](../docs/internals/checkpoints.md#pages-that-are-written-once) describes the result.
 
 ## The problem
 

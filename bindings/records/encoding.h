@@ -1,4 +1,4 @@
-// Values as bytes. docs/records.md gives the format.
+// Values as bytes. docs/guide/records.md gives the format.
 #pragma once
 
 #include "wharf/records.h"

@@ -1,4 +1,4 @@
-// The bytes of a SQLite file, as the rows of one table. docs/sqlite.md gives the format.
+// The bytes of a SQLite file, as the rows of one table. docs/guide/sqlite.md gives the format.
 #pragma once
 
 #include <array>

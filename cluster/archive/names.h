@@ -1,5 +1,5 @@
 // The names of an archive's objects. They say enough that a listing, and a look into very few objects, shows what can be
-// restored. docs/archive-format.md describes them.
+// restored. docs/internals/archive-format.md describes them.
 #pragma once
 
 #include <compare>

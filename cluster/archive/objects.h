@@ -1,4 +1,4 @@
-// The bytes of an archive's objects, which docs/archive-format.md describes. Nothing that is read is trusted: damage is
+// The bytes of an archive's objects, which docs/internals/archive-format.md describes. Nothing that is read is trusted: damage is
 // Errc::corrupt, as is an object that is missing, and a later release's object is Errc::incompatible.
 #pragma once
 

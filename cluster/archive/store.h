@@ -1,4 +1,4 @@
-// Where an archive lies: named objects, in a folder or under a prefix of an S3 bucket. docs/archive-format.md says which.
+// Where an archive lies: named objects, in a folder or under a prefix of an S3 bucket. docs/internals/archive-format.md says which.
 #pragma once
 
 #include <functional>

@@ -25,7 +25,7 @@ constexpr const char* restore_examples = R"(Examples:
   wharf restore new.db --archive /backups/port --until 'yesterday 14:02 local'
   wharf restore new.db --archive /backups/port --until '10 minutes ago'
   wharf restore new.db --archive /backups/port --until 52@1f3a90c27be4d508
-`wharf archive list PLACE` shows what can be restored. docs/archive.md is the guide.)";
+`wharf archive list PLACE` shows what can be restored. docs/guide/archive.md is the guide.)";
 
 struct Given {
   StoreOptions store{.interrupted = cli::stop_requested};
@@ -150,7 +150,8 @@ CLI::Option* add_archiver_options(CLI::App& app, ArchiverOptions& options) {
 void add_archive_commands(CLI::App& app, int& result) {
   const auto given = std::make_shared<Given>();
   app.description(
-      "Looks after an archive, which `wharf-relay DB --archive PLACE` keeps. docs/archive.md is the guide.");
+      "Looks after an archive, which `wharf-relay DB --archive PLACE` keeps. docs/guide/archive.md is the "
+      "guide.");
   app.require_subcommand(1);
   const auto add = [&](const char* name, const char* summary, bool with_database,
                        const std::function<void()>& run) {

@@ -33,7 +33,7 @@ constexpr const char* relay_examples = R"(Examples:
   wharf cluster init yard.db --key-out yard.key
   wharf-relay yard.db --key yard.key --listen a:7420                  (on the primary's host)
   wharf-relay yard.db --key yard.key --listen b:7420 --join a:7420    (on a standby's: copies, then follows)
-It runs until SIGTERM or Ctrl-C, and logs to standard error. docs/archive.md and docs/standbys.md are the guides.
+It runs until SIGTERM or Ctrl-C, and logs to standard error. docs/guide/archive.md and docs/guide/standbys.md are the guides.
 )";
 
 void log_line(const std::string& line) {
@@ -192,7 +192,7 @@ void add_relay_options(CLI::App& app) {
 class ClusterCommands {
  public:
   ClusterCommands(CLI::App& app, int& result) : app_(app) {
-    app.description("Sets up and looks after a database's standbys. docs/standbys.md is the guide.");
+    app.description("Sets up and looks after a database's standbys. docs/guide/standbys.md is the guide.");
     app.footer(exit_codes);
     app.require_subcommand(1);
 

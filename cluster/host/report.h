@@ -1,4 +1,4 @@
-// What `wharf cluster status` says of one host. docs/standbys.md explains each field.
+// What `wharf cluster status` says of one host. docs/guide/standbys.md explains each field.
 #pragma once
 
 #include <optional>

@@ -1,4 +1,4 @@
-// What the protocol needs of the database on its own host. docs/standbys-internals.md has the whole contract.
+// What the protocol needs of the database on its own host. docs/internals/standbys-internals.md has the whole contract.
 #pragma once
 
 #include <optional>

@@ -1,5 +1,5 @@
 // One member of a cluster, as a state machine with no I/O, clock or randomness of its own. It begins sessions and
-// takes part in elections, and leaves the stream to a Leader or a Follower. docs/standbys-internals.md gives the
+// takes part in elections, and leaves the stream to a Leader or a Follower. docs/internals/standbys-internals.md gives the
 // protocol, and tests/cluster/model/failover.pml is its model.
 #pragma once
 

@@ -1,4 +1,4 @@
-// What a database's processes are waiting for, and whose doing that is. docs/monitoring.md explains each figure.
+// What a database's processes are waiting for, and whose doing that is. docs/guide/monitoring.md explains each figure.
 //
 // It covers all processes, from the first open until the last close. "Recent" means the last 10 to 20 seconds.
 #pragma once
@@ -85,7 +85,7 @@ struct SlowTransaction {
   uint64_t bytes = 0;
 };
 
-// All errors of one name. docs/troubleshooting.md explains each name. The last three members are of the last error.
+// All errors of one name. docs/guide/troubleshooting.md explains each name. The last three members are of the last error.
 struct RecordedError {
   std::string name;
   uint64_t count = 0;
@@ -96,7 +96,7 @@ struct RecordedError {
 
 // What the rest of a diagnosis shows to be wrong now, or to have been in the last minute.
 struct Trouble {
-  std::string cause;    // such as "hot_key". docs/troubleshooting.md has a section for each
+  std::string cause;    // such as "hot_key". docs/guide/troubleshooting.md has a section for each
   std::string summary;  // neither this nor the advice holds any text from users
   std::string advice;
   std::optional<HandleInfo> handle{};  // whose doing it is, or else one that met it

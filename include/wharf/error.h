@@ -10,10 +10,10 @@ namespace wharf {
 
 // Why a call failed. Only `outcome_unknown` leaves open whether a commit took effect.
 enum class Errc {
-  conflict = 1,      // another commit changed what this transaction read; run it again
-  busy,              // the timeout passed first
-  no_space,          // the disk is full, or a file-size limit was reached
-  outcome_unknown,   // the commit was ordered, but is not known to be durable; docs/api.md has the causes
+  conflict = 1,  // another commit changed what this transaction read; run it again
+  busy,          // the timeout passed first
+  no_space,      // the disk is full, or a file-size limit was reached
+  outcome_unknown,  // the commit was ordered, but is not known to be durable; docs/reference/api.md has the causes
   snapshot_expired,  // the old versions that this snapshot needs outgrew their cap or the disk
   corrupt,           // stored bytes are damaged
   limit_exceeded,    // past one of the limits in limits.h

@@ -1,4 +1,4 @@
-// Waiting without blocking, for programs that have an event loop. docs/event-loops.md is the guide.
+// Waiting without blocking, for programs that have an event loop. docs/guide/event-loops.md is the guide.
 #pragma once
 
 #include <exception>

@@ -1,4 +1,4 @@
-// The feed: every committed change of the chosen tables, in order and by transaction. docs/feed.md is its manual.
+// The feed: every committed change of the chosen tables, in order and by transaction. docs/guide/feed.md is its manual.
 #pragma once
 
 #include <chrono>

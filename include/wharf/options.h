@@ -52,7 +52,7 @@ struct Options {
   // on one host and uses one mount (journal/library-not-cluster.md).
   bool allow_network_file_system = false;
   // Lets a read-only first opener go on when the disk has no room for the side files, rather than fail with
-  // Errc::no_space. It is off because the handle then stays an onlooker (docs/onlookers.md), whose snapshots are slower and
+  // Errc::no_space. It is off because the handle then stays an onlooker (docs/guide/onlookers.md), whose snapshots are slower and
   // settle no commit in doubt. So turn it on in reports and backups (journal/readers-without-write-access.md).
   bool read_alone_if_full = false;
   // Handles pass the shared memory to each other through a local socket beside the database. Turn this off in a

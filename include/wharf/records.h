@@ -1,4 +1,4 @@
-// Records: tables with typed columns, compound keys, indexes and expiry (docs/records.md).
+// Records: tables with typed columns, compound keys, indexes and expiry (docs/guide/records.md).
 //
 // They are stored as rows of ordinary tables, so they share transactions with plain rows, and two transactions
 // conflict only if they touch the same records. A call that fails has changed nothing.

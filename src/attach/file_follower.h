@@ -1,5 +1,5 @@
 // Fills an onlooker's memory from the files, while sessions come and go beside it (shared/lookout.h). It writes nothing, and
-// holds no lock that an opener or a committer waits for. docs/protocol.md explains it under "Onlookers".
+// holds no lock that an opener or a committer waits for. docs/internals/protocol.md explains it under "Onlookers".
 //
 // Each *look* reads the header and the segments' headers, follows the log to its end, and reads those again. The files may
 // change at any step, so a look counts only if they are as they were, and an error only if a second look meets the same.

@@ -1,4 +1,4 @@
-// Where an error goes if no caller will hear of it, so that an operator can (docs/monitoring.md).
+// Where an error goes if no caller will hear of it, so that an operator can (docs/guide/monitoring.md).
 //
 // A handle's files, its Region and its Pager all have errors(), which leads to the shared memory (diag/recorder.h).
 #pragma once
@@ -7,7 +7,7 @@
 
 namespace wharf {
 
-// Thread-safe. A `name` says what failed, such as "checkpoint.grow_file", and docs/troubleshooting.md explains each.
+// Thread-safe. A `name` says what failed, such as "checkpoint.grow_file", and docs/guide/troubleshooting.md explains each.
 class ErrorLog {
  public:
   // For files that belong to no handle, such as a restore's. There is no shared memory then, so it keeps nothing.

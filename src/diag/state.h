@@ -1,4 +1,4 @@
-// What the handles of a session leave in its memory for reports (docs/monitoring.md). All zeros are its first state.
+// What the handles of a session leave in its memory for reports (docs/guide/monitoring.md). All zeros are its first state.
 //
 // Nothing that the engine does depends on it, and nobody waits for it. A writer that dies or pauses may cost a count, or
 // one sealed value. Readers trust no word, since any attached program can scribble here.

@@ -1,4 +1,4 @@
-// A commit's changes as a stream of bytes. docs/tree-format.md has the layout.
+// A commit's changes as a stream of bytes. docs/internals/tree-format.md has the layout.
 //
 // A large transaction writes its stream before it commits, and sums and old values may change in between. So the stream
 // may begin with *corrections*, each of which stands in for the later event of its row. The correction of a range has

@@ -1,5 +1,5 @@
 // This folder reads the files of formats 1 and 2, which Wharf 0.1 and 0.2 wrote, and upgrades them.
-// docs/old-formats.md has the bytes. They never change, so nothing here uses the engine's own description of a header
+// docs/internals/old-formats.md has the bytes. They never change, so nothing here uses the engine's own description of a header
 // or a log.
 #pragma once
 

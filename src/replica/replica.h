@@ -1,4 +1,4 @@
-// What a relay does to the database on its own host. docs/protocol.md, "Standbys", explains the whole.
+// What a relay does to the database on its own host. docs/internals/protocol.md, "Standbys", explains the whole.
 //
 // A *node* is a database that belongs to a cluster. Its files say so, and no worker may write to it unless it leads.
 // Always kept <= confirmed <= durable <= last. Other processes may raise `kept` and `durable` at any time, and `last`

@@ -1,5 +1,5 @@
 // A commit as it travels between nodes: its pages' deltas, without the links, which each node makes for itself.
-// docs/format.md has the bytes.
+// docs/internals/format.md has the bytes.
 #pragma once
 
 #include "commit/draft.h"

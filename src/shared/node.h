@@ -1,4 +1,4 @@
-// What a database is in its cluster. docs/protocol.md, "Standbys", explains the whole.
+// What a database is in its cluster. docs/internals/protocol.md, "Standbys", explains the whole.
 #pragma once
 
 #include <bit>
@@ -7,7 +7,7 @@
 
 namespace wharf {
 
-// Stored in records and in the closed mark (docs/format.md).
+// Stored in records and in the closed mark (docs/internals/format.md).
 struct NodeSettings {
   static constexpr uint32_t is_node = 1;
   static constexpr uint32_t confirms_alone = 2;  // it is a primary that waits for no standby

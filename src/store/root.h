@@ -2,7 +2,7 @@
 // header below, the loose extents (store/free_space.h), zeros, and the top of the trays.
 //
 // Every block below `end` is in exactly one of: block 0, a sheet, an image, a zone's bundles, a sheaf, and the free
-// blocks. docs/main-file.md explains the whole.
+// blocks. docs/internals/main-file.md explains the whole.
 #pragma once
 
 #include <optional>

@@ -47,7 +47,7 @@ size_t try_decoding(std::string_view bytes) {
 
 }  // namespace wharf::cluster::test
 
-// For libFuzzer; docs/standbys-internals.md has the command.
+// For libFuzzer; docs/internals/standbys-internals.md has the command.
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* bytes, size_t size) {
   wharf::cluster::test::try_decoding({reinterpret_cast<const char*>(bytes), size});
   return 0;

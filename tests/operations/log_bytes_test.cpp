@@ -1,4 +1,4 @@
-// What docs/format.md says of the header and the log: padding, times, short files, and unknown bytes.
+// What docs/internals/format.md says of the header and the log: padding, times, short files, and unknown bytes.
 #include <unistd.h>
 
 #include <chrono>

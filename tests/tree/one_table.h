@@ -64,7 +64,7 @@ inline uint64_t pages_in_use(PageReader& pages) {
   return report.page_count - report.free_pages;
 }
 
-// What docs/tree-format.md says that a put edits at most.
+// What docs/internals/tree-format.md says that a put edits at most.
 inline uint32_t put_pages_max(Writer& writer, uint32_t body_bytes, uint64_t value_bytes) {
   const uint32_t data_pages = pages_for(value_bytes, body_bytes);
   const uint32_t run_pages = data_pages > 1 ? pages_for(data_pages, runs_max(body_bytes)) : 0;

@@ -1,4 +1,4 @@
-// wharf-bench: the command line. docs/benchmarks.md explains the workloads and their figures.
+// wharf-bench: the command line. docs/reference/benchmarks.md explains the workloads and their figures.
 #include <CLI/CLI.hpp>
 
 #include "gateway/record.h"

@@ -39,7 +39,7 @@ Exit become_relay_command(char** arguments) {
       std::filesystem::read_symlink("/proc/self/exe", unknown).replace_filename(relay_program);
   if (!unknown) execv(beside.c_str(), arguments + 1);
   if (unknown || errno == ENOENT) execvp(relay_program, arguments + 1);
-  fmt::print(stderr, "wharf: cannot run {}: {}; it is installed separately, as docs/standbys.md says\n",
+  fmt::print(stderr, "wharf: cannot run {}: {}; it is installed separately, as docs/guide/standbys.md says\n",
              relay_program, std::generic_category().message(errno));
   return system_error;
 }

@@ -1,4 +1,4 @@
-// Measures what many processes, short-lived programs and many databases cost. See docs/benchmarks.md.
+// Measures what many processes, short-lived programs and many databases cost. See docs/reference/benchmarks.md.
 #include <sqlite3.h>
 #include <sys/stat.h>
 

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Upgrades copies of a database of format 1 or 2 over and over, and checks every row of each. After a kill or a power cut,
-# the same command first judges the copies that were under way. docs/torture.md has an example.
+# the same command first judges the copies that were under way. docs/internals/torture.md has an example.
 #
 #   upgrades.sh WHARF TEMPLATE DIR RECORD SECONDS
 #

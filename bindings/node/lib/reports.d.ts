@@ -1,4 +1,4 @@
-// What stats, diagnose and tableSizes give. docs/monitoring.md explains each figure.
+// What stats, diagnose and tableSizes give. docs/guide/monitoring.md explains each figure.
 
 /** The state of the whole database, over all processes. */
 export interface Stats {
@@ -96,7 +96,7 @@ export interface HoldUp {
   lastTimeMs: number;
 }
 
-/** docs/troubleshooting.md has a section for each cause. */
+/** docs/guide/troubleshooting.md has a section for each cause. */
 export interface Trouble {
   cause: string;
   summary: string;

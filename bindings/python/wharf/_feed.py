@@ -21,7 +21,7 @@ def milliseconds_of(time: datetime) -> int:
 
 
 class RowChange(NamedTuple):
-    """One change. See docs/feed.md for what each kind sets."""
+    """One change. See docs/guide/feed.md for what each kind sets."""
 
     kind: Literal["put", "erase", "add", "erase_range", "create_table", "drop_table", "set_detail"]
     table: str | None

@@ -1,4 +1,4 @@
-/* The standbys' protocol (docs/standbys-internals.md) on three nodes and etcd. check.sh runs it.
+/* The standbys' protocol (docs/internals/standbys-internals.md) on three nodes and etcd. check.sh runs it.
  *
  * There are no clocks. Anyone may start an election at any moment, and anyone may pause between any two steps.
  * What was once sent may arrive at any later time, many times or never. Nodes restart any number of times, and lose

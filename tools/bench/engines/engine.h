@@ -92,7 +92,7 @@ enum class Access {
 // A store and how to open it. Its data is at `path`; its side files are `path` plus "-" and a suffix.
 struct Store {
   std::string engine = "wharf";
-  std::set<std::string> tuning;  // see docs/benchmarks.md
+  std::set<std::string> tuning;  // see docs/reference/benchmarks.md
   double timeout_seconds = 10;
   std::filesystem::path path;
   std::vector<std::string> tables;

@@ -83,7 +83,7 @@ struct Sightings {
   SharedList<Sample, 1 << 26> samples;
 };
 
-// Of a long wait. docs/benchmarks.md explains them.
+// Of a long wait. docs/reference/benchmarks.md explains them.
 enum class Cause { queue, opening, sync, machine, no_processor, reading, blocked };
 inline constexpr size_t cause_count = static_cast<size_t>(Cause::blocked) + 1;
 

@@ -54,7 +54,7 @@ class Contender:
         listing = subprocess.check_output([program, "engines"], env=self.environment(), text=True)
         version = dict(line.split(maxsplit=1) for line in listing.splitlines()).get(self.engine)
         if version is None or ("Wharf" in version) != (self.name == "drop-in"):
-            sys.exit(f"{self.build} was built without {self.name}; see docs/benchmarks.md")
+            sys.exit(f"{self.build} was built without {self.name}; see docs/reference/benchmarks.md")
         return version
 
     def run(self, options: Namespace, workload: Workload, seed: int, stem: Path) -> Figures:

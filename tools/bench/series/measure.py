@@ -1,6 +1,6 @@
 """Runs each workload of the named series on Wharf and on other contenders, in turn, and tabulates it.
 
-Options after -- go to every run of wharf-bench's gateway. docs/benchmarks.md has the rest.
+Options after -- go to every run of wharf-bench's gateway. docs/reference/benchmarks.md has the rest.
 """
 
 import argparse

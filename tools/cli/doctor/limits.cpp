@@ -104,7 +104,7 @@ struct Resource {
 
   const char* name;
   std::function<Allowance(const fs::path&)> measure;
-  uint64_t spare_min;  // from docs/deploying.md, "Sizing"
+  uint64_t spare_min;  // from docs/guide/deploying.md, "Sizing"
   bool is_in_bytes;
   const char* advice;
 };

@@ -11,7 +11,7 @@
 
 namespace torture {
 
-// docs/torture.md says what each of these means and how it is judged.
+// docs/internals/torture.md says what each of these means and how it is judged.
 namespace promise {
 inline constexpr const char* durable = "acknowledged-commits-survive";
 inline constexpr const char* recovery = "reopening-yields-the-committed-prefix";
