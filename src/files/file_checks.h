@@ -15,17 +15,16 @@ class FileChecks {
   FileChecks(const Region& region, const FileSet& files);
 
   void before_ordering();  // it makes no system call for a commit that has to queue for its flush
-  void in_flush() noexcept;
+  void in_flush(const std::optional<platform::FileStatus>& log) noexcept;
   void after_flush() const;
 
  private:
+  uint64_t digest_of_rights(const FileSet::Statuses& statuses) const;
   void check_rights(const FileSet::Statuses& statuses);
-  void tend();
 
   const Region& region_;
   const FileSet& files_;
-  // When the log was last found private: the main file's rights, and a digest of the log's and of both access lists.
-  Counter rights_seen_{}, rest_seen_{};
+  Counter rights_seen_{};  // their digest, when the log was last found to follow the main file
 };
 
 }  // namespace wharf

@@ -6,10 +6,9 @@ namespace wharf {
 namespace {
 
 // How long a recovered segment should be is not known.
-bool is_cut_short(const Log& log, LogPosition end) {
+bool is_cut_short(const Log& log, uint64_t size, LogPosition end) {
   const Region& region = log.region();
   const SessionHeader& session = region.header();
-  const uint64_t size = log.file().status().size;
   bool is_cut = false;
   for (uint64_t segment = size / segment_stride(session.segment_bytes),
                 count = std::min(region->segments.count.load(), segments_max);
@@ -29,10 +28,12 @@ bool has_lost_twin(const Log& log, Generation generation) {
   const std::optional<uint32_t> segment = log.segments().find(generation);
   if (!segment) return false;
   const SessionHeader& session = log.region().header();
-  std::optional<SegmentHeader> header;
-  caught([&] { header = read_segment_header(log.file(), *segment, session.segment_bytes, 1); }, Errc::io);
-  const bool is_there = header && header->record.position == start_of(generation) &&
-                        header->opening.database_id == session.database_id;
+  std::array<char, disk_sector_bytes + 1> bytes{};  // parse_record wants a byte after the record
+  const uint64_t offset = segment_offset(*segment, session.segment_bytes, 1);
+  caught([&] { log.file().read_unchecked(offset, MutableBytes(bytes).first(disk_sector_bytes)); }, Errc::io);
+  const auto opening = load<Opening>(&bytes[sizeof(RecordHeader)]);
+  const bool is_there =
+      opening.database_id == session.database_id && parse_record(bytes, start_of(generation), opening.salt);
   return !is_there && generation >= log.reset().reusable_below();
 }
 
@@ -40,10 +41,10 @@ bool has_lost_twin(const Log& log, Generation generation) {
 
 // The length alone would not do: any later allocation restores it. Nor would the newest header, if this flush wrote it.
 // If only a twin's header is bad, that is a flaw: a cut would also have taken records before it, or headers after it.
-void notice_lost_segments(const Log& log, LogPosition end) {
+void notice_lost_segments(const Log& log, uint64_t size, LogPosition end) {
   bool is_whole = false;
   log.region().errors().attempt("log.inspect", [&] {
-    if (is_cut_short(log, end)) return;
+    if (is_cut_short(log, size, end)) return;
     const Generation last = generation_of(end);
     const Generation first = std::min(generation_of(log.region()->flush.durable.load()), last);
     const bool has_twins = !has_lost_twin(log, last) && (first == last || !has_lost_twin(log, first));

@@ -10,8 +10,9 @@
 
 namespace wharf {
 
-// For a flusher that has written the log up to `end`. Notes damage if the file has been cut short or overwritten.
-void notice_lost_segments(const Log& log, LogPosition end);
+// For a flusher that has written the log up to `end`. Notes damage if the file, which has since had `size` bytes, has been
+// cut short or overwritten.
+void notice_lost_segments(const Log& log, uint64_t size, LogPosition end);
 // The same if the file lacks the flush before, as when an earlier copy of it has been written over it.
 void notice_lost_flush(const Log& log, LogPosition end);
 

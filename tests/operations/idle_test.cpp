@@ -155,6 +155,19 @@ TEST_F(Idle, TheNextCommitFollowsAnAccessListThatWasChangedAndChangedBack) {
   }
 }
 
+TEST_F(Idle, EachCommitGivesTheLogTheMainFilesAccessListThoughItHasDoneJustThatBefore) {
+  instrumented::always_choose(nullptr);
+  Database::open(path_).close();
+  if (!let_read(path_, 61'000)) GTEST_SKIP() << "this file system has no access lists";
+  Database database = Database::open(path_);
+  const std::string wanted = access_list_of(log_);
+  for (uint32_t round = 0; round < 10; ++round) {
+    ASSERT_TRUE(let_read(log_, 61'001));
+    put_rows(database, "t", {{"after", key_of(round)}});
+    EXPECT_EQ(access_list_of(log_), wanted);
+  }
+}
+
 TEST_F(Idle, TheNextCommitFollowsAChangeOfAccessList) {
   instrumented::always_choose(nullptr);
   Database::open(path_).close();

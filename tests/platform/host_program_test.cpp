@@ -7,9 +7,11 @@
 #include <sys/prctl.h>
 #include <sys/ptrace.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 
 #include <fstream>
+#include <set>
 
 #include "files/pending_file.h"
 #include "operations/fixture.h"
@@ -213,11 +215,13 @@ TEST_F(HostProgram, UsesOtherDatabasesWhileAnOpenIsStalledAndAForkWaitsForIt) {
 }
 
 #if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
-// The system calls that the committing thread makes for every commit. Taking the least leaves out periodic work.
-std::optional<size_t> calls_for_a_commit(const std::string& path, bool queues) {
+// The system calls that the committing thread makes for every commit. Taking the fewest leaves out periodic work. Also left out
+// are those that start and watch the write to a quick disk, since they depend on timing.
+std::optional<std::vector<uint64_t>> calls_for_a_commit(const std::string& path, bool queues) {
   const pid_t child = fork();
   if (child < 0) throw std::system_error(errno, std::generic_category(), "fork");
   if (child == 0) {
+    umask(S_IWGRP | S_IWOTH);
     Database database = Database::open(path);
     const Table table = database.table("t");
     const auto body = [&](Transaction& change) {
@@ -232,24 +236,35 @@ std::optional<size_t> calls_for_a_commit(const std::string& path, bool queues) {
       queues ? database.update_deferred(body).position : database.update(body);
     _exit(0);
   }
-  std::vector<size_t> counts{0};
+  constexpr uint64_t cachestat = 451;
+  const std::set<uint64_t> left_out = {SYS_clock_gettime, SYS_sync_file_range, SYS_prctl, cachestat};
+  std::vector<std::vector<uint64_t>> rounds(1);
   for (int status = 0; waitpid(child, &status, 0) == child && WIFSTOPPED(status);) {
     ptrace(PTRACE_SETOPTIONS, child, nullptr, PTRACE_O_TRACESYSGOOD);
     __ptrace_syscall_info call{};
     ptrace(PTRACE_GET_SYSCALL_INFO, child, sizeof call, &call);
-    if (call.op == PTRACE_SYSCALL_INFO_ENTRY && call.entry.nr != SYS_clock_gettime)
-      call.entry.nr == SYS_getpgid ? counts.push_back(0) : void(++counts.back());
+    if (call.op == PTRACE_SYSCALL_INFO_ENTRY && !left_out.contains(call.entry.nr))
+      call.entry.nr == SYS_getpgid ? void(rounds.emplace_back()) : rounds.back().push_back(call.entry.nr);
     ptrace(PTRACE_SYSCALL, child, nullptr, nullptr);
   }
-  counts.pop_back();  // its exit
-  return counts.empty() ? std::nullopt : std::optional(std::ranges::min(counts));
+  rounds.pop_back();  // its exit
+  return rounds.empty() ? std::nullopt : std::optional(std::ranges::min(rounds, {}, std::ranges::size));
 }
 
 TEST_F(HostProgram, ACommitThatSharesAFlushMakesNoSystemCallAndALoneOneFew) {
-  const std::optional<size_t> shared = calls_for_a_commit(dir_.file("shared"), true);
+  const auto shared = calls_for_a_commit(dir_.file("shared"), true);
   if (!shared) GTEST_SKIP() << "tracing is not permitted here";
-  EXPECT_EQ(*shared, 0U);
-  EXPECT_LE(calls_for_a_commit(dir_.file("lone"), false).value(), 40U);  // 23, unless it watches a quick disk
+  EXPECT_THAT(*shared, testing::IsEmpty());
+  const std::vector<uint64_t> lone = {
+      SYS_statx,     SYS_statx,                     // the files' names, before it is ordered
+      SYS_prlimit64, SYS_statx,     SYS_pwrite64,   // the log, with a write's guards
+      SYS_prlimit64, SYS_statx,     SYS_pwrite64,   // its twin
+      SYS_statx,     SYS_pread64,   SYS_pread64,    // the log is whole
+      SYS_pread64,   SYS_pread64,   SYS_statx,      // the main file is still the session's own
+      SYS_fgetxattr, SYS_fgetxattr,                 // their access lists
+      SYS_fcntl,     SYS_fdatasync,                 // the sync
+      SYS_prlimit64, SYS_statx,     SYS_pwrite64};  // the note
+  EXPECT_EQ(calls_for_a_commit(dir_.file("lone"), false), lone);
 }
 #endif
 

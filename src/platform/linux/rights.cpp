@@ -303,8 +303,9 @@ bool File::has_other_readers_than(const File& model) const {
          0;
 }
 
-uint64_t File::access_list_digest() const {
-  const std::vector<char> bytes = list_bytes_of(checked_descriptor());
+uint64_t File::access_list_digest(const FileStatus& status) const {
+  if (status.is_owners_alone) return 0;
+  const std::vector<char> bytes = list_bytes_of(descriptor_);
   return bytes.empty() ? 0 : checksum(bytes, 0);
 }
 
