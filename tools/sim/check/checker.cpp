@@ -18,12 +18,14 @@ struct Group {
   std::vector<const Record*> commits;  // more than one only if the others changed nothing
   std::vector<const Record*> readers;
   Tick first_known = never;
+  Tick last_known = 0;
   Tick commit_called = 0;  // of the earliest commit
 };
 
 struct Candidate {
   std::vector<bool> settled;  // for each undetermined commit, whether it has been run or ruled out
   Model model;
+  Tick lost_since = never;  // the model has a commit that an onlooker's latest snapshot lacked at that time
   auto operator<=>(const Candidate&) const = default;  // NOLINT(modernize-use-nullptr): a false alarm
 };
 
@@ -43,7 +45,7 @@ class EpochChecker {
     for (const auto& [position, group] : groups_) {
       if (!try_undetermined(position, group.first_known)) return {.complete = false};
       if (position > durable_) keep(states);
-      advance(group);
+      advance(position, group);
       if (candidates_.empty()) return {concat("at position ", position_text(position), ", ", complaint_)};
       if (position == durable_) states.clear();
       if (position >= durable_) keep(states);
@@ -59,6 +61,7 @@ class EpochChecker {
       Group& group = groups_[*record.snapshot];
       group.readers.push_back(&record);
       group.first_known = std::min(group.first_known, record.began);
+      group.last_known = std::max(group.last_known, record.began);
     }
     if (record.outcome == Record::undetermined) undetermined_.push_back(&record);
     if (record.outcome == Record::ordered && record.position != record.snapshot) {
@@ -67,11 +70,14 @@ class EpochChecker {
           group.commits.empty() ? record.commit_called : std::min(group.commit_called, record.commit_called);
       group.commits.push_back(&record);
       group.first_known = std::min(group.first_known, record.commit_ended);
+      group.last_known = std::max(group.last_known, record.commit_ended);
     }
   }
 
   void keep(std::set<Model>& states) const {
-    for (const Candidate& candidate : candidates_) states.insert(candidate.model);
+    for (const Candidate& candidate : candidates_) {
+      if (candidate.lost_since == never) states.insert(candidate.model);
+    }
   }
 
   // A commit that had ended cannot be ordered after one that was called later.
@@ -96,6 +102,7 @@ class EpochChecker {
         Candidate next = from;
         if (next.model.commit(record)) continue;
         next.settled[index] = true;
+        if (record.lost_beyond < position) next.lost_since = std::min(next.lost_since, record.lost_since);
         settle_before(record.commit_called, next);
         if (const auto [added, is_new] = candidates_.insert(std::move(next)); is_new)
           pending.push_back(&*added);
@@ -104,13 +111,18 @@ class EpochChecker {
     return pending.empty();
   }
 
-  void advance(const Group& group) {
+  void advance(Position position, const Group& group) {
     const Candidates before = std::exchange(candidates_, {});
     best_progress_ = -1;
     for (const Candidate& from : before) {
       for (size_t first = 0; first < std::max<size_t>(1, group.commits.size()); ++first) {
         Candidate candidate = from;
         if (!explains(group, first, candidate.model)) continue;
+        if (candidate.lost_since < (position <= durable_ ? never : group.last_known)) {
+          best_progress_ = progress_;
+          complaint_ = "a commit took effect that an onlooker's latest snapshot had lacked";
+          continue;
+        }
         settle_before(group.commit_called, candidate);
         candidates_.insert(std::move(candidate));
       }

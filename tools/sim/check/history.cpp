@@ -158,7 +158,8 @@ void History::settle_for_onlooker(const Record& reader, Tick called) {
   for (const auto& [record, since, by_death] : in_doubt_) {
     if (since >= called) continue;
     if (record->outcome != Record::ordered) {
-      record->settled_at = std::min(record->settled_at, reader.snapshot.value());
+      record->lost_beyond = std::min(record->lost_beyond, reader.snapshot.value());
+      record->lost_since = std::min(record->lost_since, reader.began);
     } else if (record->position != record->snapshot && record->position > reader.snapshot) {
       note_called_lost(record->position);
     }

@@ -78,6 +78,10 @@ struct Record {
   Tick commit_called = never;
   Tick commit_ended = never;
   Position settled_at = UINT64_MAX;  // it was in doubt, and a read here had to see any effect that it had
+  // It was in doubt when an onlooker took a latest snapshot here. Writers may have seen it at a later position before
+  // that time, while it was only ordered. If so it is lost: nobody sees it again, and no recovery brings it back.
+  Position lost_beyond = UINT64_MAX;
+  Tick lost_since = never;
 };
 
 // Whether `writer` changes any key or table that `reader` looked at.

@@ -330,7 +330,10 @@ void Client::read(bool everything) {
   if (writer != nullptr && writer == world_.history.disclosed() && !looks_on)
     durable_before = std::max(durable_before, writer->snapshot.value());
   Record& record = begin_record(snapshot, durable_before, true);
-  if (is_latest && record.epoch == epoch) world_.history.settle_for_onlooker(record, attempt_.called);
+  if (is_latest && record.epoch == epoch) {
+    world_.trace("T", record.id, " is the latest, so the commits in doubt that it lacks are lost");
+    world_.history.settle_for_onlooker(record, attempt_.called);
+  }
   Reader reader(world_, keys_, snapshot, record);
   everything ? reader.read_everything() : bodies_.read(reader);
 }
