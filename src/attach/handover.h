@@ -20,6 +20,7 @@ class Handover {
   static constexpr platform::Nanos first_patience = 2 * platform::millisecond;
   static constexpr platform::Nanos patience_max = 32 * platform::millisecond;
   static constexpr uint64_t bytes_per_memory = uint64_t{1} << 20;  // of the main file, for its holders' locks
+  static constexpr platform::ByteRange newcomer_bytes{uint64_t{27} << 58, platform::Door::member_bytes.size};
 
   // `main` must be open for writing whenever a method but the first two is called.
   Handover(const platform::File& main, bool uses_socket) : main_(main), uses_socket_(uses_socket) {}

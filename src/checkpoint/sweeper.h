@@ -43,7 +43,7 @@ class Sweeper {
   // By the clock, in all its steps so far, but for listing pages and publishing pieces.
   platform::Nanos time_worked() const { return time_worked_; }
 
-  // Raises the horizon to the end of the log, without adding to it. See PieceTools::alone.
+  // Raises the horizon to the confirmed position, without adding to the log. See PieceTools::alone.
   void sweep_all_alone();
 
  private:

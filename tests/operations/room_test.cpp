@@ -59,7 +59,7 @@ TEST_F(Checkpoints, SessionsThatCommitOnceAndDieDoNotAddUp) {
 TEST_F(Checkpoints, OfARecoveryStartOnlyOnceTheSideFilesHaveTheirRoom) {
   Shared<std::atomic<uint64_t>> at_checkpoint;
   instrumented::on_step([&](std::string_view step) {
-    if (step == "open.empties_the_log") *at_checkpoint = fs::file_size(path_ + "-note");
+    if (step == "open.checkpoints_alone") *at_checkpoint = fs::file_size(path_ + "-note");
   });
   for (uint64_t session = 0; *at_checkpoint == 0 && session < 40; ++session) {
     EXPECT_TRUE(Child([&] {

@@ -126,6 +126,14 @@ void garbled_in_flight(Plan& plan) {
                  {.step = "recovery.before_rewrite", .fault = Fault::cut_power, .one_in = 2, .delay_max = 8}};
 }
 
+// The log is kept for an archive, so no recovery may empty it. Session after session takes a generation, and dies before its
+// first checkpoint counts.
+void archived_crash_loop(Plan& plan) {
+  cast(plan, {1, 1, 80}, {{update, 2}, {checkpoint, 2}, {archive, 1}});
+  plan.script = {{.step = "checkpoint.before_reset"},
+                 {.step = "flush.before_publish", .fault = Fault::kill, .delay_max = 20}};
+}
+
 }  // namespace
 
 Scenarios log_scenarios() {
@@ -139,6 +147,7 @@ Scenarios log_scenarios() {
       {"troubled-company", troubled_company},
       {"cut-after-reset", cut_after_reset},
       {"garbled-after-reset", garbled_after_reset},
+      {"archived-crash-loop", archived_crash_loop},
       {"rotting-log", rotting_log},
       {"garbled-in-flight", garbled_in_flight},
   };

@@ -87,6 +87,18 @@ void onlooker_before_second_mark(Plan& plan) {
                  {.step = "open.before_in_use_mark", .fault = Fault::stall_thread}};
 }
 
+// A newcomer sleeps between seeing a voucher and vouching, while the last member dies with a commit that is only ordered.
+void onlooker_beside_newcomer(Plan& plan) {
+  cast(plan, {2, 6, 30}, {{update, 2}, {update_deferred, 1}, {reopen, 1}});
+  plan.read_only_one_in = 3;
+  plan.barred_one_in = 1;
+  plan.script = {{.step = "open.joining", .fault = Fault::pause},
+                 {.step = "commit.after_order", .fault = Fault::kill},
+                 {.step = "onlooker.before_lock"},
+                 {.step = "onlooker.before_lock"},
+                 {.step = "onlooker.before_lock", .fault = Fault::wake, .one_in = 2}};
+}
+
 }  // namespace
 
 Scenarios onlookers_scenarios() {
@@ -96,6 +108,7 @@ Scenarios onlookers_scenarios() {
           {"onlookers-at-the-tail", onlookers_at_the_tail},
           {"onlooker-with-lost-record", onlooker_with_lost_record},
           {"onlookers-after-failed-close", onlookers_after_failed_close},
+          {"onlooker-beside-newcomer", onlooker_beside_newcomer},
           {"onlooker-before-second-mark", onlooker_before_second_mark}};
 }
 

@@ -85,7 +85,7 @@ void failed_emptying(Plan& plan) {
   plan.unusual_one_in = 1;
   plan.choices = {"open.without_reserve"};
   plan.script = {{.step = "flush.before_publish", .fault = Fault::kill_all, .one_in = 3},
-                 {.step = "open.empties_the_log"},
+                 {.step = "open.checkpoints_alone"},
                  {.step = "checkpoint.before_reset", .fault = Fault::fail_sync}};
 }
 
