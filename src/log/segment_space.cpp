@@ -122,14 +122,15 @@ bool SegmentSpace::try_zero(uint32_t segment, uint32_t bytes, std::optional<Dire
 
 // A keeper that waits for the disk is as silent as a paused one, and going around it would only add to the disk's work.
 // So one waiter first queues at the disk behind it, and then gives it time to wake.
-bool SegmentSpace::zero(uint32_t segment, uint32_t bytes, const Deadline& deadline) const {
+bool SegmentSpace::zero(uint32_t segment, uint32_t bytes, const Deadline& deadline,
+                        const WhileWaiting& while_waiting) const {
   Block& block = pool_[segment];
   Sighting sighting;
   while (!try_zero(segment, bytes)) {
     const Pair keeper = block.keeper.load();
     if (is_stalled(segment) || (allocated(segment) == 0 && pool_.announcers(segment) != 0)) return false;
     reached("segments.waits_for_zeros");
-    deadline.keep_turn();
+    if (while_waiting) while_waiting();
     if (sighting.unchanged_for(keeper.key, platform::now()) >= keeper_patience) {
       if (is_first_in_period(region_->segments.queued_in, keeper_patience)) {
         file_.with_own_sync().sync();

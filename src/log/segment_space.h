@@ -20,6 +20,9 @@ inline bool is_disk_tight(const Region& region) {
   return region->checkpoint.sweep.window_max.get() != 0;
 }
 
+// If set, it is called between the naps of a wait for zeros. The holder of a turn renews it there, or it would seem paused.
+using WhileWaiting = std::function<void()>;
+
 class SegmentSpace {
  public:
   // Many sessions commit only once or twice, so a log starts with no more zeros than that takes.
@@ -44,7 +47,8 @@ class SegmentSpace {
   // Makes sure that at least `bytes` are zeroed. False if another is the segment's keeper.
   bool try_zero(uint32_t segment, uint32_t bytes, std::optional<Directly> directly = std::nullopt) const;
   // The same, but it waits for a keeper that makes progress.
-  bool zero(uint32_t segment, uint32_t bytes, const Deadline& deadline) const;
+  bool zero(uint32_t segment, uint32_t bytes, const Deadline& deadline,
+            const WhileWaiting& while_waiting) const;
   // Whether someone has given up waiting for the keeper, who has not moved since.
   bool is_stalled(uint32_t segment) const;
 

@@ -43,12 +43,6 @@ class Deadline {
   // See ExclusiveOptions::more_time, which must outlive this object.
   void extend_by(const std::function<std::chrono::nanoseconds()>& more_time) { more_time_ = &more_time; }
 
-  // For the holder of a turn, who must not fall silent while it waits for another's work. `renew` must outlive this object.
-  void keep_turn_by(const std::function<void()>& renew) { renew_ = &renew; }
-  void keep_turn() const {
-    if (renew_ != nullptr) (*renew_)();
-  }
-
   // For one step of the call, with a limit of its own. An interruption of the step is one of the call, so it
   // is heard again even if the step's failure is ignored. It must not outlive this object.
   Deadline for_step(platform::Nanos timeout) const {
@@ -133,7 +127,6 @@ class Deadline {
   platform::Nanos limit_ = forever;
   mutable const std::function<std::chrono::nanoseconds()>* more_time_ = nullptr;
   const std::function<bool()>* interrupted_;
-  const std::function<void()>* renew_ = nullptr;
   const Deadline* call_ = nullptr;
   platform::Nanos discounted_ = 0;
   platform::Nanos setbacks_ = 0;
