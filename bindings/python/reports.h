@@ -8,7 +8,9 @@ namespace wharf::python {
 
 template <class Field>
 Ref to_python(const Field& field) {
-  if constexpr (std::is_integral_v<Field>) {
+  if constexpr (std::is_same_v<Field, bool>) {
+    return own(PyBool_FromLong(field));
+  } else if constexpr (std::is_integral_v<Field>) {
     return to_int(field);
   } else if constexpr (std::is_same_v<Field, std::string>) {
     return to_str(field);

@@ -122,6 +122,9 @@ struct Diagnosis {
 // it only to those who may read the database.
 [[nodiscard]] WHARF_API Diagnosis diagnose(Database& database);
 
+// Names a handle as errors and `wharf stat` do: "billing 4.2" python3[1] on 4f1c09a2. Its texts are not escaped.
+[[nodiscard]] WHARF_API std::string describe(const HandleInfo& handle);
+
 struct TableSize {
   std::string name;
   uint64_t rows = 0;

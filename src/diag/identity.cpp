@@ -1,6 +1,7 @@
 #include "diag/identity.h"
 
 #include "base/fail.h"
+#include "wharf/diagnostics.h"
 
 namespace wharf::diag {
 
@@ -18,10 +19,15 @@ std::string as_plain_text(std::string_view text) {
 }
 
 std::string describe(const Identity& identity) {
-  const std::string_view label = identity.label.view();
-  return concat("process ", identity.process_id, " (", as_plain_text(identity.program.view()), ") on host \"",
-                as_plain_text(identity.host.view()), "\"",
-                label.empty() ? "" : concat(", labelled \"", as_plain_text(label), "\""));
+  return describe(HandleInfo{.process_id = static_cast<int>(identity.process_id),
+                             .program = as_plain_text(identity.program.view()),
+                             .host = as_plain_text(identity.host.view()),
+                             .label = as_plain_text(identity.label.view())});
 }
 
 }  // namespace wharf::diag
+
+std::string wharf::describe(const HandleInfo& handle) {
+  return concat(handle.label.empty() ? "" : concat('"', handle.label, "\" "), handle.program, "[",
+                handle.process_id, "] on ", handle.host);
+}

@@ -19,7 +19,7 @@ struct Identity {
 // Messages end up in terminals and logs, so this writes every byte but plain ASCII as \xHH.
 std::string as_plain_text(std::string_view text);
 
-// Such as: process 1 (python3) on host "4f1c09a2", labelled "billing 4.2"
+// As reports name a handle, in plain text.
 std::string describe(const Identity& identity);
 
 }  // namespace wharf::diag

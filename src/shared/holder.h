@@ -4,7 +4,7 @@
 
 namespace wharf {
 
-// A part of a message about a wait, such as " (the flusher is process 7 ...)". It is empty if nobody holds the lease,
+// A part of a message about a wait, such as " (the flusher is python3[7] on ...)". It is empty if nobody holds the lease,
 // and costs nothing unless the message is made.
 struct HolderOf {
   const Region& region;

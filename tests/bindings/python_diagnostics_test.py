@@ -32,6 +32,8 @@ class Diagnostics(DatabaseTest):
         self.put(b"a", b"b")
         for sizes in self.db.table_sizes(), self.db.table_sizes(exact=True):
             self.assertEqual(sizes, [{"name": "t", "rows": 2, "bytes": 4096, "exact": 1, "damaged": 0}])
+            self.assertIs(sizes[0]["exact"], True)
+            self.assertIs(sizes[0]["damaged"], False)
 
 
 if __name__ == "__main__":

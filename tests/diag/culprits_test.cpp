@@ -80,7 +80,10 @@ TEST_F(Diagnostics, ASlowBodyIsBlamedAndThoseWhoWaitForItAreNot) {
   has_priority.acquire();
   auto victim = std::async(std::launch::async, [&] { put_through(patient, "key", "patient"); });
   EXPECT_TRUE(comes_to_wait("patient", "priority", "slow"));
-  EXPECT_THAT([&] { put_through(hasty, "key", ""); }, FailsWith(Errc::busy, "labelled \"slow\""));
+  const std::vector<Attachment> handles = db().attachments();
+  const std::string holder = describe(*std::ranges::find(handles, "slow", &HandleInfo::label));
+  EXPECT_THAT(holder, testing::StartsWith("\"slow\" diag-tests["));
+  EXPECT_THAT([&] { put_through(hasty, "key", ""); }, FailsWith(Errc::busy, holder));
   may_end.release();
   job.get();
   victim.get();
@@ -123,7 +126,7 @@ TEST_F(Diagnostics, AStuckExclusiveHolderIsNamedEvenAfterItsDeath) {
   ASSERT_TRUE(holder.stops());
   Database hasty = open_as("hasty", 20ms);
   EXPECT_THAT([&] { put_through(hasty, "key", ""); },
-              FailsWith(Errc::busy, R"(labelled "migration\x0a\x1b[2J")"));
+              FailsWith(Errc::busy, R"("migration\x0a\x1b[2J" diag-tests[)"));
   EXPECT_THAT([&] { std::ignore = hasty.begin_exclusive(); }, FailsWith(Errc::busy, "migration"));
   EXPECT_EQ(db().stats().busy_errors, 2);
   EXPECT_EQ(error_named("call.busy").handle.label, "hasty");

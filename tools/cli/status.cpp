@@ -39,8 +39,8 @@ void draw(std::string_view screen) {
 }
 
 // For whoever sends the output to a file, and would not notice what it lacks.
-void warn_if_onlooker(Database& database) {
-  if (database.attachments().front().roles != std::vector<std::string>{"onlooker"}) return;
+void warn_if_onlooker(const Status& status) {
+  if (status.sees_writers) return;
   std::fputs(
       "wharf: with no write access this is an onlooker, which cannot see the writers; "
       "it gives only the positions and sizes\n",
@@ -50,8 +50,8 @@ void warn_if_onlooker(Database& database) {
 Exit top(const Program& program, const Arguments& given) {
   constexpr std::chrono::milliseconds nap(50);
   Database database = program.open(Program::Use::follow);
-  warn_if_onlooker(database);
   Status before = look_at(database);
+  warn_if_onlooker(before);
   Clock::time_point then = Clock::now();
   for (uint64_t screen = 0; screen < given.screens; ++screen) {
     const Clock::time_point due = then + duration_of(given.interval_seconds);
@@ -79,9 +79,10 @@ void add_status_commands(Program& program) {
       "stat", "Print the database's figures, who is attached, and what is wrong",
       "  wharf stat port.db\n  wharf stat port.db --tables --prometheus > wharf.prom", [&program, given] {
         Database database = program.open(Program::Use::read);
-        warn_if_onlooker(database);
+        const Status status = look_at(database, given->counting());
+        warn_if_onlooker(status);
         const auto format = given->json ? as_json : given->prometheus ? as_prometheus : as_text;
-        write_out(format(look_at(database, given->counting())));
+        write_out(format(status));
         flush_out();  // before the close, which may have to wait for the disk
         return success;
       });

@@ -680,6 +680,10 @@ test_onlooker() {
     grep -q 'main.file' said
     if grep -iE 'flush|conflict|handles|processes|transactions|errors' said; then exit 1; fi
   done
+  # shellcheck disable=SC2016
+  exits 1 'Trouble: cannot_see' unshare --map-root-user --mount sh -ec '
+    mount --bind -o ro disk disk
+    "$0" doctor disk/db' "$command_path"
 }
 
 test_maintenance() {

@@ -89,7 +89,6 @@ Exit doctor(const Program& program) {
                no_file ? 0 : file_bytes, findings);
   show();
   if (!status) return has_problems;
-  if (!status->sees_writers) return found_problem ? has_problems : success;
   print("\n{}", troubles_as_text(status->diagnosis));
   flush_out();
   return found_problem || !status->diagnosis.troubles.empty() ? has_problems : success;

@@ -222,8 +222,7 @@ std::string rates_text(const Stats& before, const Stats& now, double seconds) {
 
 std::string handle_text(const HandleInfo& handle) {
   if (handle.number == 0) return handle.open ? "a reader with no write access" : "unknown";
-  std::string text = handle.label.empty() ? "" : fmt::format("\"{}\" ", escaped(handle.label));
-  text += fmt::format("{}[{}] on {}", escaped(handle.program), handle.process_id, escaped(handle.host));
+  const std::string text = escaped(describe(handle));
   if (!handle.open) return text + " (closed)";
   if (handle.local_process_id == 0) return text + " (not visible here)";
   return handle.local_process_id == handle.process_id
