@@ -112,6 +112,7 @@ then, so go by [the manual](../README.md#documents) for how Wharf works today. [
 | [real-memory](real-memory.md) | The shared memory as real memory |
 | [snapshots-by-lock](snapshots-by-lock.md) | Making a snapshot known without storing to memory |
 | [readers-without-write-access](readers-without-write-access.md) | Reading beside writers with no write access |
+| [many-onlooker-snapshots](many-onlooker-snapshots.md) | Keeping thousands of such readers' snapshots from slowing checkpoints |
 
 ## Looking after a database
 

@@ -9,8 +9,12 @@ namespace {
 
 using platform::ByteRange;
 using platform::Nanos;
+using LockVisitor = std::function<void(ByteRange)>;
 
 constexpr int berths_to_try = 64;
+// Each question walks all of the file's locks, so to list 4,000 snapshots took over 3 s (journal/many-onlooker-snapshots.md).
+constexpr size_t listed_locks_max = 64;
+constexpr uint64_t stretch_parts = 8;  // so that the oldest can expire without the rest
 
 // There are as many berths as slots. The last byte of one is its claim.
 // The lock's length is the low bits of the position, plus one. Its start in that
@@ -58,18 +62,52 @@ void share_bytes(const platform::File& main, ByteRange bytes) {
     fail(Errc::busy, main.path(), "another program has locked the file");
 }
 
-// The kernel names any one lock in a range, so the search goes on at both sides of it.
-void for_each_lock(const platform::File& main, ByteRange whole, const std::function<void(ByteRange)>& visit) {
+// The kernel names any one lock in a range, so the search goes on at both sides of it. False if it has left some out.
+bool for_each_lock(const platform::File& main, ByteRange whole, const LockVisitor& visit) {
+  size_t allowed = sometimes("snapshot.lists_few_locks") ? 1 : listed_locks_max;
   for (std::vector<ByteRange> left{whole}; !left.empty();) {
     const ByteRange range = left.back();
     left.pop_back();
     const std::optional<ByteRange> lock = main.find_lock(range.offset, range.size);
     if (!lock) continue;
+    if (allowed-- == 0) return false;
     reached("snapshot.lock_found");
     visit(*lock);
     if (lock->offset > range.offset) left.push_back({range.offset, lock->offset - range.offset});
     if (lock->end() < range.end()) left.push_back({lock->end(), range.end() - lock->end()});
   }
+  return true;
+}
+
+// The largest count up to `most` for which `is_free` has said yes, or 0.
+uint64_t longest_free(uint64_t most, const auto& is_free) {
+  uint64_t free = 0;
+  while (free < most) {
+    const uint64_t count = most - (most - free) / 2;
+    is_free(count) ? free = count : most = count - 1;
+  }
+  return free;
+}
+
+// Visits a few ranges that reach from the first lock in `bytes` to the last.
+void cover_locks(const platform::File& main, ByteRange bytes, const LockVisitor& visit) {
+  reached("snapshot.covers_locks");
+  uint64_t first = bytes.offset, past = bytes.end();
+  first += longest_free(past - first, [&](uint64_t count) { return !main.locked_by_another(first, count); });
+  past -= longest_free(past - first,
+                       [&](uint64_t count) { return !main.locked_by_another(past - count, count); });
+  for (const uint64_t step = (past - first) / stretch_parts + 1; first < past; first += step)
+    visit({first, std::min(step, past - first)});
+}
+
+// If there are too many to list, it covers them. A cover before the horizon only delays the dropping of versions that are
+// stored already. One after it has every version there stored, so those pins get another try by themselves.
+void for_each_pin(const platform::File& main, const Region& region, const LockVisitor& visit) {
+  if (for_each_lock(main, pin_bytes, visit)) return;
+  const uint64_t horizon = pin_of(region->reset.horizon.load());
+  cover_locks(main, {pin_bytes.offset, horizon - pin_bytes.offset}, visit);
+  if (const ByteRange recent{horizon, pin_bytes.end() - horizon}; !for_each_lock(main, recent, visit))
+    cover_locks(main, recent, visit);
 }
 
 }  // namespace
@@ -136,7 +174,7 @@ std::vector<OpenSnapshot> find_snapshots(const Region& region, const platform::F
     found.push_back(snapshot);
     known_pins.insert(pin_of(snapshot.position));
   });
-  for_each_lock(main, pin_bytes, [&](ByteRange lock) {
+  for_each_pin(main, region, [&](ByteRange lock) {
     const auto position_at = [](uint64_t byte) {
       return LogPosition{(std::clamp(byte, pin_bytes.offset, pin_bytes.end()) - pin_bytes.offset) *
                          positions_per_pin};

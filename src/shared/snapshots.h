@@ -44,7 +44,7 @@ struct OpenSnapshot {
 };
 
 // Those of live handles, from `begin` up to `end`. It finds each that was posted before the call and is not
-// withdrawn during it. `main` is a description of the main file that holds no lock.
+// withdrawn during it. Where onlookers have many, one result may stand for several. `main` is a description of the main file that holds no lock.
 std::vector<OpenSnapshot> find_snapshots(const Region& region, const platform::File& main,
                                          LogPosition begin = no_position, LogPosition end = last_position);
 

@@ -99,6 +99,26 @@ TEST_F(Onlooker, KeepsItsSnapshotUnderAnotherProgramsLock) {
   EXPECT_TRUE(rows_in(std::move(snapshot)) == second);
 }
 
+TEST_F(Onlooker, KeepsHundredsOfSnapshotsThoughNoCheckpointListsThemAll) {
+  constexpr int count = 400;
+  Database database = Database::open(path_), reader = open_as_onlooker(path_);
+  std::vector<Snapshot> snapshots;
+  for (int number = 0; number < count; ++number) {
+    put_rows(database, "t", {{"latest", concat(number)}});
+    snapshots.push_back(reader.snapshot());
+  }
+  overwrite_often(database);
+  for (int number = 0; number < count; ++number)
+    ASSERT_EQ(snapshots[number].get(reader.table("t"), "latest"), concat(number));
+
+  static thread_local int listed;
+  listed = 0;
+  instrumented::on_step([](std::string_view step) { listed += step == "snapshot.lock_found" ? 1 : 0; });
+  EXPECT_EQ(database.attachments().back().oldest_snapshot, snapshots.front().position());
+  instrumented::on_step([](std::string_view /*step*/) {});
+  EXPECT_LT(listed, count / 2);
+}
+
 TEST_F(Onlooker, ThatIsPausedAtAnyStepHoldsUpNoOpenCommitOrClose) {
   for (const char* step :
        {"onlooker.has_header", "onlooker.has_survey", "onlooker.before_lock", "read.mid_copy"}) {
