@@ -41,7 +41,7 @@ The judges can fail. All eight doctored histories were refused, and so was a flo
 |---|---|
 | After ext4 had turned read-only, an onlooker showed a commit that was gone at the next mount. The [guard for commits in doubt](bugs/read-only-disk-refuses-an-unfinished-flush.md) covered a page that is built afresh, but not a cached one that is brought up to date | Fixed by the tester. `FlushInDoubt.IsNotShownByAReaderThatHasItsPageCached` failed before |
 | An onlooker's `check` reported damage to a sound catalogue. It met a reused block, and turned to the mirror before it had looked for a newer root | Fixed by the tester. `Onlooker.TakesNoReusedBlockOfTheCatalogueForDamage` failed before. The load showed it once, and that test overwrites the freed block itself |
-| While the log ends with a write that the disk failed, an onlooker cannot catch up. Its `check` took that error for an unreadable page, and advised a salvage | Open, and a known issue. It was seen once, and no fix was tried |
+| While the log ends with a write that the disk failed, an onlooker cannot catch up. Its `check` took that error for an unreadable page, and advised a salvage | Seen once, and fixed in 0.6. A reader that has its snapshot needs only the newer roots, so it now leaves such an end out. `UnusualHost.AnOnlookersCheck…` failed before |
 
 ## The doubt
 

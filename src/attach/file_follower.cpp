@@ -30,6 +30,14 @@ std::vector<Generation> generations_in(const LogSurvey& survey) {
   return generations;
 }
 
+// Shortens the tail until it ends with a record that names a root, or is empty.
+void cut_back_to_root(Replay& replay) {
+  do {
+    replay.tail.pop_back();
+  } while (!replay.tail.empty() &&
+           load<RecordHeader>(replay.tail.back().bytes.data()).kind != RecordKind::reset);
+}
+
 [[noreturn]] void fail_replaced(const std::string& path) {
   fail(Errc::incompatible, path, "was replaced or overwritten while this handle had it open; ",
        "close it, and open the database again");
@@ -68,6 +76,11 @@ SessionHeader FileFollower::session_header(const FileSet& files, const FileHeade
 void FileFollower::catch_up() {
   const std::lock_guard lock(mutex_);
   advance({});
+}
+
+void FileFollower::catch_up_with_roots() {
+  const std::lock_guard lock(mutex_);
+  advance({}, Needs::roots);
 }
 
 bool FileFollower::has_session() const {
@@ -123,7 +136,8 @@ bool FileFollower::was_overlooked(LogPosition position, LogPosition target) {
   return holds_.was_overlooked(position);
 }
 
-void FileFollower::advance(const AtEnd& at_end) {
+void FileFollower::advance(const AtEnd& at_end, Needs needs) {
+  needs_ = needs;
   const Deadline deadline(options_.timeout.count());
   std::optional<std::tuple<Outline, LogPosition, Errc>> last_failure;
   for (int looks = 1;; ++looks) {
@@ -266,7 +280,11 @@ void FileFollower::settle_tail(const FileHeader& header, const LogSurvey& survey
   }
   if (replay.tail.empty()) return;
   reached("onlooker.syncs_tail");
-  take_in(replay, survey, replay.end, confirm_tail(log_file_.value(), survey.segment_bytes, replay));
+  const auto take_in_tail = [&] {
+    take_in(replay, survey, replay.end, confirm_tail(log_file_.value(), survey.segment_bytes, replay));
+  };
+  if (needs_ == Needs::commits) return take_in_tail();
+  while (!replay.tail.empty() && caught(take_in_tail, Errc::io)) cut_back_to_root(replay);
 }
 
 void FileFollower::take_in(Replay& replay, const LogSurvey& survey, LogPosition end, bool is_certain) {

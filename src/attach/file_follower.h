@@ -20,6 +20,7 @@ class FileFollower final : public Lookout {
   static SessionHeader session_header(const FileSet& files, const FileHeader& file, const Options& options);
 
   void catch_up() override;
+  void catch_up_with_roots() override;
   bool has_session() const override;
   Sight hold_newest() override;
   bool try_hold(LogPosition position) override;
@@ -36,9 +37,10 @@ class FileFollower final : public Lookout {
   };
   // Called with each position that may be the end of the log, before that is checked.
   using AtEnd = std::function<void(LogPosition)>;
+  enum class Needs { commits, roots };
 
   bool try_hold_late(LogPosition position);
-  void advance(const AtEnd& at_end);
+  void advance(const AtEnd& at_end, Needs needs = Needs::commits);
   bool look(const AtEnd& at_end);
   bool is_as_last_seen(const AtEnd& at_end) const;
   bool look_at_closed_file(const FileHeader& header, const AtEnd& at_end);
@@ -66,6 +68,7 @@ class FileFollower final : public Lookout {
   std::optional<uint64_t> in_use_number_;  // whose writer can see our locks
   Outline outline_;                        // as the latest look began
   LogPosition reached_{};                  // by that look
+  Needs needs_ = Needs::commits;           // of its caller
   bool last_look_counted_ = false;
   bool needs_log_ = false;
   LogPosition floor_{};           // of the mark that counted then

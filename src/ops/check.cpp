@@ -46,7 +46,7 @@ const platform::File& stored_file(Pager& pager) {
 
 std::optional<RootRef> stored_root(Pager& pager) {
   const OldFormatView* view = pager.files().view();
-  pager.log().catch_up();
+  pager.log().catch_up_with_roots();
   return view != nullptr ? view->root() : newest_root(pager.log().region());
 }
 

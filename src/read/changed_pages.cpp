@@ -20,7 +20,7 @@ ChangedPages::ChangedPages(const Log& log, const platform::File& file, LogPositi
   add_from_log(log, since);
   reached("changes.searched_log");
   for_each_changed_group(
-      source, [&] { return log.catch_up(), newest_root(region); }, since,
+      source, [&] { return log.catch_up_with_roots(), newest_root(region); }, since,
       [&](uint32_t group, uint64_t pages) {
         for (const uint32_t index : indexes_of(pages)) add(source.grid.first_page(group) + index);
       });

@@ -2,7 +2,7 @@
 // their session. Its Region is its own memory, and holds what it last found in the files (attach/file_follower.h).
 //
 // So the rule that readers copy and then check has one more step there. A block or a segment may have been reused though
-// that memory does not say so yet. Every such read fails a seal, and is damage only if it still fails after catch_up.
+// that memory does not say so yet. Every such read fails a seal, and is damage only if it still fails after catching up.
 #pragma once
 
 #include "base/position.h"
@@ -21,6 +21,8 @@ class Lookout {
 
   // Takes in every commit and root that was durable before the call.
   virtual void catch_up() = 0;
+  // The same, for a reader that has its snapshot. Commits that the disk has failed to store are then no error.
+  virtual void catch_up_with_roots() = 0;
   virtual bool has_session() const = 0;  // whether any handle that can write may have the database open
 
   // These have checkpoints keep the versions that a snapshot sees, until let_go. The first catches up, and holds the

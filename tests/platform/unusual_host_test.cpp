@@ -60,6 +60,32 @@ TEST_F(OtherUser, ReadsWhatIsKnownToBeDurableWhereTheDiskWillNotSay) {
   read_after_a_crash(turn_read_only_and_refuse_direct_reads);
 }
 
+// The check's first root is gone by the time that it walks the table, so it must find the newest.
+TEST_F(UnusualHost, AnOnlookersCheckFindsNoDamageWhileTheLogEndsWithAFailedWrite) {
+  put_rows(Database::open(path_, tiny_options()), "t", numbered_rows(100, 200));
+  in_child([&] {
+    Database reader = open_as_onlooker(path_, tiny_options());
+    const auto move_on_and_fail = [&](const Progress& /*progress*/) {
+      if (calls.direct_read_error != 0) return;
+      crash_after(path_, tiny_options(), [&](Database& writer) {
+        for (uint64_t round = 1; round <= 12; ++round) {
+          put_rows(writer, "t", numbered_rows(100, 200, round));
+          writer.checkpoint();
+        }
+        instrumented::on_step([&](std::string_view step) {
+          if (step == "flush.before_sync" &&
+              read_file(path_ + "-commits").find("newest") != std::string::npos)
+            _exit(0);
+        });
+        put_rows(writer, "t", {{"key", "the newest value"}});
+      });
+      calls.direct_read_error = EIO;
+    };
+    EXPECT_THAT(check(reader, {0, move_on_and_fail}).damage, testing::IsEmpty());
+    EXPECT_THAT([&] { return reader.snapshot(); }, FailsWith(Errc::io));
+  });
+}
+
 // By whether direct reads still work, which proves nothing there.
 class FlushInDoubt : public OtherUser, public testing::WithParamInterface<bool> {};
 INSTANTIATE_TEST_SUITE_P(, FlushInDoubt, testing::Bool());
