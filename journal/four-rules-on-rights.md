@@ -56,3 +56,8 @@ Three new refusals, and a checkpoint when a user recovers a teammate's log. An e
 The log now has an extended attribute with its main file's birthmark, which is a digest of the inode number and the time of birth. No `chmod` sets it, only a writer of the log can, and it fits no copy.
 A field in the log's segment headers would work with no attributes too, but rights change while a segment is in use, and it would need a feature flag. Where there are neither access lists nor attributes,
 such a recovery is refused, and its message has the commands that let it go on.
+
+## A restore under a filter that kills for `chown`
+
+A file that replaces another should keep its group, so a restore called `chown` under any filter, and systemd's killed it. Always to use the access list there would change the group for every user of Docker, whose filter allows the call.
+A process cannot read its own filter. So a child makes the call, and if it is killed the access list serves. That costs one fork for each restore. Logs do not do this, since a fork at each open would stall a large process.

@@ -17,6 +17,7 @@
 #include "attach/membership.h"
 #include "files/log_file.h"
 #include "operations/fixture.h"
+#include "platform/call_filter.h"
 #include "platform/calls.h"
 #include "shared/region.h"
 
@@ -573,6 +574,28 @@ TEST_F(Planted, AServiceThatMayNotCallChownOpensADatabaseOfAnotherGroup) {
   for (const auto& [owner, user] : {std::pair(eve, eve), {alice, bob}, {0, 0}}) {
     give(path_, owner, team, 0660);
     as(user, serve);
+  }
+}
+
+TEST_F(Planted, ARestoreOverAFileOfAnotherGroupSurvivesAFilterThatKillsForChown) {
+  const std::string saved = dir_.file("saved"), target = dir_.file("target");
+  back_up(saved);
+  if (!list_too(path_, 0, {ACL_GROUP, 6, team})) GTEST_SKIP() << "this file system has no access lists";
+  give(saved, alice, team, 0660);
+  // Under the second filter it may still give the file its group.
+  for (const uint32_t forbidden : {SYS_fchown, SYS_mount}) {
+    fs::remove(target);
+    restore({saved}, target);
+    give(target, alice, team, 0660);
+    as(alice, [&] {
+      ASSERT_TRUE(filter_calls({forbidden}, SECCOMP_RET_KILL_PROCESS));
+      restore({saved}, target);
+    });
+    struct stat status {};
+    ASSERT_EQ(stat(target.c_str(), &status), 0);
+    EXPECT_EQ(status.st_gid == team, forbidden != SYS_fchown);
+    as(bob, [&] { commit(Database::open(target)); });
+    as(eve, [&] { EXPECT_NE(access(target.c_str(), R_OK), 0); });
   }
 }
 

@@ -3,7 +3,11 @@
 #include <fcntl.h>
 #include <linux/posix_acl.h>
 #include <linux/posix_acl_xattr.h>
+#include <sched.h>
+#include <sys/prctl.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
 #include <sys/xattr.h>
 #include <unistd.h>
 
@@ -16,6 +20,7 @@
 #include "base/bytes.h"
 #include "platform/linux/affinity.h"
 #include "platform/linux/proc.h"
+#include "platform/linux/signals_blocked.h"
 
 namespace wharf::platform {
 namespace {
@@ -225,8 +230,23 @@ void narrow(Rights& file, const Rights& limit) {
 }
 
 // A filter may end a process for any chown, as systemd's "~@privileged" does. So under one an access list serves, unless
-// the file is to stay, or root has made it for another user.
+// root has made the file for another user. For a file that is to stay, the call is left to a child.
 enum class Chown { if_root_must, if_permitted };
+
+// The child has the same filter, so it is ended where this process would be. It leaves no core, and since its end sends no
+// signal, the program's own waits do not see it. Its process shares the descriptors, and so keeps none open.
+bool try_chown_in_child(int file, uint32_t uid, uint32_t gid) {
+  const SignalsBlocked blocked;
+  const auto child = static_cast<pid_t>(syscall(SYS_clone, CLONE_FILES, 0L, 0L, 0L, 0L));
+  if (child == 0) {
+    const uint64_t every_signal = UINT64_MAX;
+    syscall(SYS_rt_sigprocmask, SIG_SETMASK, &every_signal, nullptr, sizeof every_signal);
+    syscall(SYS_prctl, PR_SET_DUMPABLE, 0L, 0L, 0L, 0L);
+    syscall(SYS_exit_group, syscall(SYS_fchown, file, uid, gid) == 0 ? 0 : 1);
+  }
+  int status = 0;
+  return child > 0 && uninterrupted([&] { return waitpid(child, &status, __WALL); }) == child && status == 0;
+}
 
 // The owner comes last, since root may lack the right to change the list of another's file.
 void take_rights(int model, const Rights& wanted, int file, uint32_t umask, Chown under_a_filter) {
@@ -247,7 +267,10 @@ void take_rights(int model, const Rights& wanted, int file, uint32_t umask, Chow
     const bool is_worth_it = under_a_filter == Chown::if_root_must
                                  ? is_root && other_owner
                                  : is_root || (uid == no_id && is_our_group(gid));
-    if ((!is_worth_it && has_call_filter()) || fchown(file, uid, gid) != 0) return false;
+    const bool is_filtered = has_call_filter();
+    if (is_filtered && !is_worth_it) return false;
+    const bool in_child = is_filtered && under_a_filter == Chown::if_permitted;
+    if (in_child ? !try_chown_in_child(file, uid, gid) : fchown(file, uid, gid) != 0) return false;
     own = rights_of(file);
     return true;
   };
