@@ -29,17 +29,18 @@ The child also keeps the locks on the side files, which therefore stay after the
 
 **Fix.** A closer that has waited out its second for an attached process now leaves both side files, so that the session can be joined (`DyingHandle.ThatKeepsOnlyTheMainFilesLocksLeavesASessionToJoin`). It costs nothing otherwise.
 
-**Left.** The handle looks paused, so last closes report `busy` while the child lives (`everyday/raw-child-made-during-an-open-looks-like-a-user`).
-A thread with a descriptor table of its own would hide the descriptor, but a child made between `mmap` and `MADV_DONTFORK` gets the description through the mapping, and Linux cannot do those two at once. That was not built.
-A child of a plain `fork` does the same for as long as it is paused before its fork handlers have run.
-The move stays, since the bug that it cures needs no race.
+**Second fix.** The handle still looked paused, so last closes reported `busy` while the child lived. A thread with a descriptor table of its own hides the descriptor. But a child that is made between `mmap` and `MADV_DONTFORK`
+gets the description through the mapping, and Linux cannot do those two at once. We had taken that for the end of it. It is enough to *notice* such a child, though, and to lock only afterwards. A fork write-protects the parent's pages,
+so a store to a page of our own faults if there has been one, and the thread's count of faults shows that (`platform/linux/mapped_locks.cpp`). The handle then keeps its locks in its own description, which its close unlocks.
+
+**Left.** In a crowd a handle borrows a description that has its locks already, so to notice the child is too late (`everyday/raw-child-made-during-an-open-looks-like-a-user`).
 
 **Tests.** `RawFork.*`. Two older tests used such a child to stand for a dying process's locks, and now keep those in the descriptor to do so.
 
-### A lock that the program takes during the move: open
+### A lock that the program takes during the move: fixed
 
-**Found by** the same tester. The move looks for the program's own `fcntl` locks, and closes its second descriptor some ten calls later, which drops one that another thread was granted in between (`everyday/open-drops-a-lock-that-another-thread-takes`).
-Any close of a handle drops such locks too. No fix was built: only a thread with a descriptor table of its own could close the descriptor harmlessly.
+**Found by** the same tester. The move looked for the program's own `fcntl` locks, and closed its second descriptor some ten calls later, which dropped one that another thread was granted in between.
+The thread with its own table closes that descriptor harmlessly, so the look has gone too.
 
 ## The last closer: narrowed
 

@@ -54,15 +54,10 @@ Parking::Place Parking::park_the_rest(const Region& region) {
   return try_leave_to_mapping(region.incarnation()) ? Place::mapping : Place::own;
 }
 
-// The close of a descriptor would drop any lock that the program itself has on the file. The mapping vouches by
-// the handle's `own` byte, since no other shows whether it has kept its locks.
+// The mapping vouches by the handle's `own` byte, since no other shows whether it has kept its locks.
 bool Parking::try_leave_to_mapping(Incarnation own) {
-  if (membership_.program_has_locks()) return false;
-  std::optional<File> file = File::open(files_.path(), platform::Access::read);
-  if (!file || file->status().identity != files_.main().status().identity) return false;
-  Membership::take_as_user(*file, own);
-  platform::Mapping mapping = std::move(*file).leave_locks_to_mapping();
-  if (!files_.main().locked_by_another(Region::lock_byte(own), 1)) return false;
+  std::optional<platform::Mapping> mapping = files_.main().lock_in_mapping(Membership::locks_of_user(own));
+  if (!mapping || !files_.main().locked_by_another(Region::lock_byte(own), 1)) return false;
   mapping_ = std::move(mapping);
   return true;
 }

@@ -1,7 +1,9 @@
 // A child of _Fork or clone runs no fork handlers, and so keeps copies of its parent's descriptors.
 #include <fcntl.h>
 #include <sys/syscall.h>
+#include <sys/wait.h>
 
+#include "base/scope_exit.h"
 #include "operations/fixture.h"
 #include "platform/file.h"
 
@@ -82,6 +84,52 @@ TEST_F(RawFork, GuardingAgainstOneCostsTheProgramNoLockOfItsOwn) {
   ASSERT_EQ(fcntl(descriptor, F_OFD_GETLK, &lock), 0);
   EXPECT_EQ(lock.l_type, F_WRLCK);
   close(descriptor);
+}
+
+TEST_F(RawFork, AnOpenWithNoSocketDropsNoLockThatAnotherThreadTakes) {
+  std::vector<Database> handles{Database::open(path_)};
+  const int descriptor = open(path_.c_str(), O_RDWR | O_CLOEXEC);
+  int dropped = 0;
+  std::jthread locker([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      for (const short type : {short{F_WRLCK}, short{F_UNLCK}}) {
+        struct flock lock = {.l_type = type, .l_len = 1};
+        fcntl(descriptor, F_SETLK, &lock);
+        for (int look = 0; look < 100; ++look) {
+          lock = {.l_type = F_WRLCK, .l_len = 1};
+          fcntl(descriptor, F_OFD_GETLK, &lock);
+          dropped += lock.l_type != type ? 1 : 0;
+        }
+      }
+    }
+  });
+  while (handles.size() < 40) handles.push_back(Database::open(path_, {.use_socket = false}));
+  locker = {};
+  EXPECT_EQ(dropped, 0);
+  close(descriptor);
+}
+
+TEST_F(RawFork, AChildMadeDuringAnOpenWithNoSocketHoldsUpNoClose) {
+  for (int round = 0; round < 40; ++round) {
+    std::vector<pid_t> helpers;
+    const ScopeExit end_helpers([&] {
+      for (const pid_t helper : helpers) kill(helper, SIGKILL);
+      for (const pid_t helper : helpers) waitpid(helper, nullptr, 0);
+    });
+    std::jthread starter([&](const std::stop_token& stop) {
+      std::this_thread::sleep_for(std::chrono::microseconds(round * 40));
+      while (!stop.stop_requested() && helpers.size() < 20) {
+        const auto helper = static_cast<pid_t>(syscall(SYS_clone, SIGCHLD, 0, 0, 0, 0));
+        timespec lifetime{.tv_sec = 30};
+        if (helper == 0) syscall(SYS_exit_group, syscall(SYS_nanosleep, &lifetime, nullptr));
+        if (helper > 0) helpers.push_back(helper);
+      }
+    });
+    Database database = Database::open(path_, {.use_socket = false});
+    starter = {};
+    put_rows(database, "later", rows_);
+    ASSERT_NO_THROW(database.close());
+  }
 }
 
 }  // namespace
