@@ -57,7 +57,7 @@ class Cursor {
   // The current row, until the next move.
   bool valid() const { return valid_; }
   std::string_view key() const { return {key_, key_bytes_}; }
-  Value value() const { return path_.leaf().node.value(path_.leaf().index); }
+  [[gnu::always_inline]] Value value() const { return path_.leaf().node.value(path_.leaf().index); }
   const PageRef& leaf() const { return path_.leaf().page; }
 
  private:

@@ -7,17 +7,6 @@
 
 namespace wharf::tree {
 
-Payload::Payload(const Value& value) : front_bytes_(sizeof(Tag)), back_(value.local) {
-  Tag tag = value.flag ? tag_flag : 0;
-  if (value.is_large()) {
-    tag |= tag_large;
-    store(front_ + sizeof tag,
-          PagedPart{value.paged_bytes | (value.indexed ? PagedPart::indexed : 0), value.page});
-    front_bytes_ += sizeof(PagedPart);
-  }
-  store(front_, static_cast<Tag>(tag | (size() - sizeof tag)));
-}
-
 Payload::Payload(PageId child) : front_bytes_(sizeof child) {
   store(front_, child);
 }
@@ -27,17 +16,18 @@ bool Payload::equals(std::string_view stored) const {
 }
 
 // When heads are equal and one suffix ends within its head, it is a prefix of the other.
-int Node::compare_suffix(CellPointer stored, uint32_t head, std::string_view suffix) const {
+[[gnu::always_inline]] inline int Node::compare_suffix(CellPointer stored, uint32_t head,
+                                                       std::string_view suffix) const {
   if (stored.head != head) return stored.head < head ? -1 : 1;
   if (stored.suffix_bytes <= head_bytes || suffix.size() <= head_bytes) {
     return static_cast<int>(stored.suffix_bytes > suffix.size()) -
            static_cast<int>(stored.suffix_bytes < suffix.size());
   }
-  return rest(stored).compare(suffix.substr(head_bytes));
+  return compare_keys(rest(stored), suffix.substr(head_bytes));
 }
 
 int Node::compare(uint32_t index, std::string_view key) const {
-  if (const int order = prefix().compare(key.substr(0, prefix_bytes_)); order != 0) return order;
+  if (const int order = compare_keys(prefix(), key.substr(0, prefix_bytes_)); order != 0) return order;
   key.remove_prefix(prefix_bytes_);
   return compare_suffix(pointer(index), head_of(key), key);
 }
@@ -90,7 +80,7 @@ uint32_t Node::count_heads_below(uint32_t head, SearchGuide* guide) const {
 }
 
 Place Node::search(std::string_view key, SearchGuide* guide) const {
-  if (const int order = prefix().compare(key.substr(0, prefix_bytes_)); order != 0 || count_ == 0) {
+  if (const int order = compare_keys(prefix(), key.substr(0, prefix_bytes_)); order != 0 || count_ == 0) {
     return {order > 0 ? 0 : count(), false};
   }
   key.remove_prefix(prefix_bytes_);
@@ -111,6 +101,19 @@ Place Node::search(std::string_view key, SearchGuide* guide) const {
     }
   }
   return {low, false};
+}
+
+bool Node::try_step_to(std::string_view key, Place& place) const {
+  if (count_ == 0 || !has_prefix(key, prefix())) return false;
+  key.remove_prefix(prefix_bytes_);
+  const uint32_t head = head_of(key);
+  uint32_t index = std::min<uint32_t>(place.index, count_ - 1);
+  int order = compare_suffix(pointer(index), head, key);
+  if (order > 0) return false;
+  if (order < 0) order = ++index == count_ ? 1 : compare_suffix(pointer(index), head, key);
+  if (order < 0) return false;
+  place = {index, order == 0};
+  return true;
 }
 
 std::string Node::key(uint32_t index) const {

@@ -19,6 +19,7 @@
 
 #include "base/page.h"
 #include "tree/damage.h"
+#include "tree/keys.h"
 #include "tree/value.h"
 #include "wharf/limits.h"
 
@@ -99,15 +100,19 @@ inline uint32_t head_of(std::string_view suffix) {
   return head;
 }
 
-// Unlike memcpy, it takes an empty view with a null pointer. Returns the end of the copy.
-inline char* copy_bytes(char* to, std::string_view from) {
-  return std::copy(from.begin(), from.end(), to);
-}
-
 // What goes in a cell after its key, in two pieces so that a value need not be copied to build it.
 class Payload {
  public:
-  explicit Payload(const Value& value);
+  explicit Payload(const Value& value) : front_bytes_(sizeof(Tag)), back_(value.local) {
+    Tag tag = value.flag ? tag_flag : 0;
+    if (value.is_large()) {
+      tag |= tag_large;
+      store(front_ + sizeof tag,
+            PagedPart{value.paged_bytes | (value.indexed ? PagedPart::indexed : 0), value.page});
+      front_bytes_ += sizeof(PagedPart);
+    }
+    store(front_, static_cast<Tag>(tag | (size() - sizeof tag)));
+  }
   explicit Payload(PageId child);
 
   uint32_t size() const { return front_bytes_ + back_.size(); }
@@ -151,6 +156,14 @@ class Node {
     need(0, pointer_offset(count_));
   }
 
+  // Takes up another view of the same page. Unlike a whole copy, it does not stall if that has just been changed.
+  void follow(const Node& edited) {
+    body_ = edited.body_;
+    rest_ = nullptr;
+    count_ = edited.count_;
+    prefix_bytes_ = edited.prefix_bytes_;
+  }
+
   PageId id() const { return id_; }
   const char* body() const { return body_; }
   NodeHeader header() const { return load<NodeHeader>(body_); }
@@ -163,8 +176,12 @@ class Node {
   uint32_t used_bytes() const { return capacity() - free_bytes(); }
 
   Place search(std::string_view key, SearchGuide* guide = nullptr) const;
+  // Moves `place` to the key's, unless that is before its row or after the next.
+  bool try_step_to(std::string_view key, Place& place) const;
   // Negative, zero or positive as the key at `index` is less than, equal to or greater than `key`.
   int compare(uint32_t index, std::string_view key) const;
+
+  bool has_key_from(std::string_view key) const { return count_ != 0 && compare(count_ - 1, key) >= 0; }
 
   CellPointer pointer(uint32_t index) const { return load<CellPointer>(body_ + pointer_offset(index)); }
   std::string key(uint32_t index) const;
@@ -177,14 +194,14 @@ class Node {
     return found.suffix_bytes;
   }
 
-  std::string_view payload(uint32_t index) const {
+  [[gnu::always_inline]] std::string_view payload(uint32_t index) const {
     const CellPointer found = pointer(index);
     const uint32_t start = found.offset + rest_bytes(found.suffix_bytes);
     if (!is_leaf()) return bytes_at(start, sizeof(PageId));
     return bytes_at(start, sizeof(Tag) + (load<Tag>(bytes_at(start, sizeof(Tag)).data()) & tag_length));
   }
 
-  Value value(uint32_t index) const {
+  [[gnu::always_inline]] Value value(uint32_t index) const {
     const std::string_view stored = payload(index);
     const Tag tag = load<Tag>(stored.data());
     Value result{.local = {stored.data() + sizeof tag, stored.size() - sizeof tag},

@@ -16,23 +16,27 @@ NodeEditor::NodeEditor(PageEditor& pages, Node& node, char* body)
     : Node(pages, node.id(), body), editor_(&pages), holder_(&node), bytes_(body) {
   // The holder's indices are used below, so the two views must agree.
   if (count_ != node.count() || level_ != node.level()) damaged("it is in use twice");
-  *holder_ = *this;
+  holder_->follow(*this);
 }
 
-void NodeEditor::publish(const NodeHeader& changed) {
-  store(bytes_, changed);
-  count_ = changed.count;
-  *holder_ = *this;
+// A copy whose fields had just been set would stall the processor on its way back. A body is aligned.
+NodeHeader& NodeEditor::own_header() {
+  return *std::launder(reinterpret_cast<NodeHeader*>(bytes_));
+}
+
+void NodeEditor::set_count(uint32_t count) {
+  own_header().count = count_ = count;
+  holder_->follow(*this);
 }
 
 bool NodeEditor::try_insert(uint32_t index, std::string_view key, const Payload& payload) {
   if (index > count_) damaged("it is in use twice");
-  if (!key.starts_with(prefix())) return false;
+  if (!has_prefix(key, prefix())) return false;
   const std::string_view suffix = key.substr(prefix_bytes_);
   const std::string_view rest = suffix.substr(suffix.size() - rest_bytes(suffix.size()));
   const uint32_t cell_bytes = rest.size() + payload.size();
 
-  NodeHeader changed = header();
+  NodeHeader& changed = own_header();
   const uint32_t pointers_end = pointer_offset(count_ + 1);
   if (pointers_end > changed.cells_start) return false;
   if (cell_bytes > std::max<uint32_t>(changed.hole_bytes, changed.cells_start - pointers_end)) {
@@ -58,16 +62,16 @@ bool NodeEditor::try_insert(uint32_t index, std::string_view key, const Payload&
 
   payload.copy_to(copy_bytes(bytes_ + offset, rest));
   char* pointer = bytes_ + pointer_offset(index);
-  std::memmove(pointer + sizeof(CellPointer), pointer, (count_ - index) * sizeof(CellPointer));
+  if (index < count_)
+    std::memmove(pointer + sizeof(CellPointer), pointer, (count_ - index) * sizeof(CellPointer));
   store(pointer, CellPointer{offset, static_cast<uint16_t>(suffix.size()), head_of(suffix)});
   changed.streak = streak_after(changed, index);
   changed.last_insert = index;
-  ++changed.count;
-  publish(changed);
+  set_count(count_ + 1);
   return true;
 }
 
-void NodeEditor::release_cell(NodeHeader& changed, uint32_t index) const {
+inline void NodeEditor::release_cell(NodeHeader& changed, uint32_t index) const {
   const CellPointer released = pointer(index);
   const uint16_t bytes = rest_bytes(released.suffix_bytes) + payload(index).size();
   if (released.offset == changed.cells_start) {
@@ -88,13 +92,12 @@ void NodeEditor::release_cell(NodeHeader& changed, uint32_t index) const {
 
 void NodeEditor::remove(uint32_t begin, uint32_t end) {
   if (begin > end || end > count_) damaged("it is in use twice");
-  NodeHeader changed = header();
+  NodeHeader& changed = own_header();
   for (uint32_t index = end; index > begin; --index) release_cell(changed, index - 1);
   std::memmove(bytes_ + pointer_offset(begin), bytes_ + pointer_offset(end),
                (count_ - end) * sizeof(CellPointer));
-  changed.count -= end - begin;
   if (changed.last_insert >= end) changed.last_insert -= end - begin;
-  publish(changed);
+  set_count(count_ - (end - begin));
 }
 
 void NodeEditor::overwrite(uint32_t index, const Payload& replacement) {
@@ -114,16 +117,12 @@ void NodeEditor::remove_child(uint32_t index) {
 }
 
 void NodeEditor::touch() {
-  NodeHeader changed = header();
-  if (is_leaf()) ++changed.first_child;
-  publish(changed);
+  if (is_leaf()) ++own_header().first_child;
 }
 
 void NodeEditor::note_insert(uint32_t index, int16_t streak) {
-  NodeHeader changed = header();
-  changed.last_insert = index;
-  changed.streak = streak;
-  publish(changed);
+  own_header().last_insert = index;
+  own_header().streak = streak;
 }
 
 void NodeEditor::set_root_flag(PageEditor& pages, Node& root, uint8_t flag) {

@@ -30,7 +30,8 @@ class NodeEditor : public Node {
 
  private:
   NodeEditor(PageEditor& pages, Node& node, char* body);
-  void publish(const NodeHeader& changed);
+  NodeHeader& own_header();
+  void set_count(uint32_t count);
   void release_cell(NodeHeader& changed, uint32_t index) const;
 
   PageEditor* editor_;

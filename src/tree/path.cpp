@@ -5,7 +5,15 @@
 namespace wharf::tree {
 
 bool Path::seek(std::string_view key) {
-  if (depth_ == 0 || !leaf_covers(key)) {
+  if (depth_ != 0) {
+    Place place{leaf().index};
+    if (leaf().node.try_step_to(key, place) && (place.index < leaf().node.count() || leaf_ends_after(key))) {
+      leaf().index = place.index;
+      return place.exact;
+    }
+  }
+  if (depth_ == 0 || !leaf_ends_after(key) || leaf_begins_after(key)) {
+    ++descents_;
     hold_root();
     uint32_t depth = 0;
     for (; !steps_[depth].node.is_leaf(); ++depth) {
@@ -50,21 +58,20 @@ bool Path::on_right_edge(uint32_t depth) const {
 }
 
 // The leaf's bounds are the nearest keys on either side of the path.
-bool Path::leaf_covers(std::string_view key) const {
-  bool above_lower = false;
-  bool below_upper = false;
+bool Path::leaf_ends_after(std::string_view key) const {
   for (uint32_t depth = depth_ - 1; depth-- > 0;) {
     const Step& step = steps_[depth];
-    if (!below_upper && step.index < step.node.count()) {
-      if (step.node.compare(step.index, key) <= 0) return false;
-      below_upper = true;
-    }
-    if (!above_lower && step.index > 0) {
-      if (step.node.compare(step.index - 1, key) > 0) return false;
-      above_lower = true;
-    }
+    if (step.index < step.node.count()) return step.node.compare(step.index, key) > 0;
   }
   return true;
+}
+
+bool Path::leaf_begins_after(std::string_view key) const {
+  for (uint32_t depth = depth_ - 1; depth-- > 0;) {
+    const Step& step = steps_[depth];
+    if (step.index > 0) return step.node.compare(step.index - 1, key) > 0;
+  }
+  return false;
 }
 
 void Path::hold_root() {

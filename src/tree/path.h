@@ -35,9 +35,11 @@ class Path {
   const Step& leaf() const { return steps_[depth_ - 1]; }
   // Whether the node at that depth is the last of its level.
   bool on_right_edge(uint32_t depth) const;
+  bool leaf_ends_after(std::string_view key) const;  // by the range of keys that it covers
+  uint32_t descents() const { return descents_; }    // how many seeks could not stay in the leaf
 
  private:
-  bool leaf_covers(std::string_view key) const;
+  bool leaf_begins_after(std::string_view key) const;
   void hold_root();
   void hold_child_of(uint32_t depth);
   void descend_to_start(uint32_t depth, Direction direction);
@@ -46,6 +48,7 @@ class Path {
   PageId root_;
   uint32_t depth_ = 0;  // 0 unless the steps lead all the way to a leaf
   uint32_t held_ = 0;
+  uint32_t descents_ = 0;
   std::array<Step, depth_max> steps_;
 };
 

@@ -29,4 +29,15 @@ bool has_stale_separator(const Node& leaf, std::string_view separator);
 // Replaces the separator below the path's leaf, if it is stale. The path may be cleared.
 void renew_separator(PageEditor& pages, Path& path);
 
+// Leaves the path on a leaf below a branch that covers `key`, which the tree lacks, and whose rows are all before it. False
+// if the tree has no row before the key, or would be that one leaf.
+bool end_leaf_before(PageEditor& pages, Path& path, std::string_view key);
+
+// Makes a page the next leaf after the path's, which covers all its keys and is past its own last row. It edits neither
+// leaf. The path is cleared.
+void attach_leaf(PageEditor& pages, Path& path, std::string_view first_key, PageId leaf);
+
+// Takes the path's leaf, which is below a branch, out of the tree without editing or freeing it. The path is cleared.
+void detach_leaf(PageEditor& pages, Path& path);
+
 }  // namespace wharf::tree

@@ -47,20 +47,9 @@ PageId write_run_pages(PageSink& sink, uint32_t body_bytes, std::span<const Run>
 
 }  // namespace
 
-uint32_t paged_bytes_for(uint32_t body_bytes, uint64_t key_bytes, uint64_t value_bytes) {
-  const uint32_t room = row_bytes_max(body_bytes);
-  if (key_bytes + value_bytes <= room) return 0;
-  const uint32_t part_page = value_bytes % body_bytes;
-  return value_bytes - (key_bytes + sizeof(PagedPart) + part_page <= room ? part_page : 0);
-}
-
-Value write_value(PageSink& sink, uint32_t body_bytes, uint64_t key_bytes, std::string_view bytes,
-                  bool flag) {
-  const uint32_t paged_bytes = paged_bytes_for(body_bytes, key_bytes, bytes.size());
-  Value value{.local = bytes.substr(paged_bytes), .paged_bytes = paged_bytes, .flag = flag};
-  if (!value.is_large()) return value;
+void write_pages(PageSink& sink, uint32_t body_bytes, std::string_view bytes, Value& value) {
   std::vector<Run> runs;
-  for (std::string_view rest = bytes.substr(0, paged_bytes); !rest.empty();) {
+  for (std::string_view rest = bytes; !rest.empty();) {
     const Run run = sink.take(pages_for(rest.size(), body_bytes));
     for (PageId id = run.first; id < run.end(); ++id) {
       const std::string_view piece = rest.substr(0, body_bytes);
@@ -71,7 +60,6 @@ Value write_value(PageSink& sink, uint32_t body_bytes, uint64_t key_bytes, std::
   }
   value.indexed = runs.size() > 1;
   value.page = value.indexed ? write_run_pages(sink, body_bytes, runs) : runs[0].first;
-  return value;
 }
 
 // A blind write should neither wait for the old bytes nor fail for them. Under a ceiling, a value must move.

@@ -19,15 +19,13 @@ PageId create_tree(PageEditor& pages) {
   return root;
 }
 
-void check_row_size(const PageReader& pages, uint64_t key_bytes, uint64_t value_bytes) {
+void fail_row_size(const PageReader& pages, uint64_t key_bytes, uint64_t value_bytes) {
   if (key_bytes > key_bytes_max(pages.body_bytes())) {
     fail(Errc::limit_exceeded, pages.path(), "a key of ", key_bytes, " bytes is over the limit of ",
          key_bytes_max(pages.body_bytes()), "; use a shorter key, or a hash of it");
   }
-  if (value_bytes > limits::value_bytes_max) {
-    fail(Errc::limit_exceeded, pages.path(), "a value of ", value_bytes, " bytes is over the limit of ",
-         limits::value_bytes_max, "; divide it among several keys");
-  }
+  fail(Errc::limit_exceeded, pages.path(), "a value of ", value_bytes, " bytes is over the limit of ",
+       limits::value_bytes_max, "; divide it among several keys");
 }
 
 std::optional<Value> Writer::find(std::string_view key) {
@@ -74,13 +72,27 @@ void Writer::release_value(uint32_t index) {
   if (value.is_large()) free_value(*pages_, value);
 }
 
-bool Writer::erase(std::string_view key, ValuePages value_pages) {
+bool Writer::remove_row(std::string_view key, ValuePages value_pages) {
   if (!path_.seek(key)) return false;
   Step& at = path_.leaf();
   if (value_pages == ValuePages::free) release_value(at.index);
   NodeEditor(*pages_, at.node).remove(at.index, at.index + 1);
+  return true;
+}
+
+bool Writer::erase(std::string_view key, ValuePages value_pages) {
+  if (!remove_row(key, value_pages)) return false;
   rebalance(*pages_, path_);
   return true;
+}
+
+void Writer::erase_before(std::string_view key, std::string_view next) {
+  if (!remove_row(key, ValuePages::free)) return;
+  Step& at = path_.leaf();
+  Place place{at.index};
+  if (!at.node.try_step_to(next, place)) place = at.node.search(next);
+  if (!place.exact) return rebalance(*pages_, path_);
+  at.index = place.index;
 }
 
 bool Writer::has_no_row_between(std::string_view begin, std::string_view end) {
@@ -107,7 +119,8 @@ std::optional<std::string> Writer::erase_range(std::string_view begin, std::opti
 void Writer::erase_in_leaf(std::optional<std::string_view> end, ValuePages value_pages) {
   Step& at = path_.leaf();
   uint32_t stop = std::max(at.index + 1, end ? at.node.search(*end).index : at.node.count());
-  if (value_pages == ValuePages::free) {
+  if (value_pages == ValuePages::free &&
+      (path_[0].node.header().root_flags & NodeHeader::has_large_values) != 0) {
     const uint32_t pages_needed = erase_pages_max();
     for (uint32_t index = at.index; index < stop; ++index) {
       release_value(index);

@@ -13,8 +13,13 @@ namespace wharf::tree {
 // Makes an empty tree and returns its root.
 PageId create_tree(PageEditor& pages);
 
+[[noreturn]] void fail_row_size(const PageReader& pages, uint64_t key_bytes, uint64_t value_bytes);
+
 // Errc::limit_exceeded unless a tree can hold such a row.
-void check_row_size(const PageReader& pages, uint64_t key_bytes, uint64_t value_bytes);
+inline void check_row_size(const PageReader& pages, uint64_t key_bytes, uint64_t value_bytes) {
+  if (key_bytes > key_bytes_max(pages.body_bytes()) || value_bytes > limits::value_bytes_max)
+    fail_row_size(pages, key_bytes, value_bytes);
+}
 
 // What becomes of the pages of an erased row's value. `keep` is for rows that another tree has adopted.
 enum class ValuePages { free, keep };
@@ -35,6 +40,9 @@ class Writer {
   void adopt(std::string_view key, const Value& value);
   bool erase(std::string_view key, ValuePages value_pages = ValuePages::free);  // whether it was there
 
+  // The same for a caller that erases `next` next. A leaf that has both is rebalanced only after the second.
+  void erase_before(std::string_view key, std::string_view next);
+
   // Erases from `begin` up to, but not including, `end`, as far as pages_left() allows. Returns the key
   // to go on from, or nullopt once the range is empty. It always takes one step, which costs one erase.
   std::optional<std::string> erase_range(std::string_view begin, std::optional<std::string_view> end,
@@ -47,8 +55,11 @@ class Writer {
   // Then ranges on either side can be erased as one. It says no at the end of a leaf.
   bool has_no_row_between(std::string_view begin, std::string_view end);
 
+  uint32_t descents() const { return path_.descents(); }  // about how many leaves it has visited
+
  private:
   void store_row(std::string_view key, bool exists, const Value& value);
+  bool remove_row(std::string_view key, ValuePages value_pages);
   void release_value(uint32_t index);
   void erase_in_leaf(std::optional<std::string_view> end, ValuePages value_pages);
 

@@ -11,8 +11,7 @@
 
 namespace wharf::txn {
 
-// Whether the writes look few enough for one short commit. Where that takes counting leaves, it brings them
-// into the cache for `apply`.
+// Whether the writes look few enough for one short commit.
 bool looks_small(const View& view, const WriteSet& writes, uint32_t commit_pages_max);
 
 // Whether they can be validated and applied in microseconds.

@@ -9,6 +9,8 @@
 #include <utility>
 #include <vector>
 
+#include "platform/process.h"
+#include "tree/keys.h"
 #include "wharf/wharf.h"
 
 namespace wharf::txn {
@@ -25,8 +27,9 @@ class Arena final : std::pmr::memory_resource {
 
   Bytes copy(Bytes bytes) {
     if (bytes.empty()) return "";
-    char* to = static_cast<char*>(do_allocate(bytes.size(), 1));
-    std::memcpy(to, bytes.data(), bytes.size());
+    char* to =
+        static_cast<char*>(bytes.size() <= top_.left ? take(bytes.size()) : do_allocate(bytes.size(), 1));
+    tree::copy_bytes(to, bytes);
     return {to, bytes.size()};
   }
   std::pmr::memory_resource* memory() { return this; }
@@ -59,6 +62,8 @@ class Arena final : std::pmr::memory_resource {
 
  private:
   static constexpr size_t kept_bytes = 16 << 10;
+  static constexpr size_t huge_block_bytes_min = 4
+                                                 << 20;  // faults of small pages cost more than filling them
 
   struct Block {
     std::unique_ptr<char[]> bytes;
@@ -71,8 +76,12 @@ class Arena final : std::pmr::memory_resource {
     while (std::align(alignment, bytes, top_.next, top_.left) == nullptr) {
       const size_t size = std::max(bytes + alignment, top_.block_bytes + top_.block_bytes / 2);
       blocks_.push_back({std::make_unique_for_overwrite<char[]>(size), size});
+      if (size >= huge_block_bytes_min) platform::prefer_huge_pages(blocks_.back().bytes.get(), size);
       top_ = {blocks_.size(), size, blocks_.back().bytes.get(), size};
     }
+    return take(bytes);
+  }
+  void* take(size_t bytes) {
     top_.left -= bytes;
     return std::exchange(top_.next, static_cast<char*>(top_.next) + bytes);
   }

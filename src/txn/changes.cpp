@@ -174,7 +174,7 @@ void Changes::write_correction(feed::EventWriter& out, const Read& changed) {
   const Fed corrected = fed(changed.table, written);
   if (corrected.detail <= FeedDetail::keys) return;
   if (changed.is_point())
-    return write_row(out, corrected, changed.begin, written->rows.at(changed.begin), false, correction);
+    return write_row(out, corrected, changed.begin, *written->rows.find(changed.begin), false, correction);
   feed::EventBuffer rows;
   list_rows(rows, corrected, changed.range());
   out.write({.kind = ChangeKind::erase_range,

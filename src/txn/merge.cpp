@@ -50,9 +50,14 @@ std::optional<KeyRange> TreeSource::erased_around(Bytes key) {
 }
 
 bool BufferSource::seek(std::optional<Bytes> key, Direction direction) {
-  const bool is_past_all = !key || writes->rows.empty() || writes->rows.rbegin()->first < *key;
-  row = is_past_all ? writes->rows.end() : writes->rows.lower_bound(*key);
+  row = key ? writes->rows.lower_bound(*key) : writes->rows.end();
   return direction == Direction::forward ? row != writes->rows.end() : step(direction);
+}
+
+bool BufferSource::seek_past(Bytes key, Direction direction) {
+  if (direction == Direction::backward) return seek(key, direction);
+  row = writes->rows.upper_bound(key);
+  return row != writes->rows.end();
 }
 
 bool BufferSource::step(Direction direction) {
@@ -78,6 +83,17 @@ bool MergeCursor::seek(std::optional<Bytes> key, Direction direction, const Tabl
   if (writes != nullptr) add(buffer_);
   for (const auto& layer : layers_) add(*layer);
   if (base_) add(*base_);
+  return settle();
+}
+
+// The trees have passed only rows that are behind the cursor or in erased ranges, and those stay hidden.
+bool MergeCursor::step_after_writes() {
+  inputs_[0].on_row = buffer_.seek_past(key_, direction_);
+  if (winner_ == 0) {
+    step_below(0, key_);
+  } else {
+    step_past(winner_);
+  }
   return settle();
 }
 
@@ -132,12 +148,15 @@ bool MergeCursor::skip_erased_range(uint32_t winner) {
   return false;
 }
 
-void MergeCursor::step_past(uint32_t winner) {
-  const Bytes key = inputs_[winner].source->key();
+void MergeCursor::step_below(uint32_t winner, Bytes key) {
   for (uint32_t below = winner + 1; below < input_count_; ++below) {
     Input& input = inputs_[below];
     if (input.on_row && input.source->key() == key) input.on_row = input.source->step(direction_);
   }
+}
+
+void MergeCursor::step_past(uint32_t winner) {
+  if (winner + 1 < input_count_) step_below(winner, inputs_[winner].source->key());
   inputs_[winner].on_row = inputs_[winner].source->step(direction_);
 }
 

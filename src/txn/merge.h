@@ -68,13 +68,14 @@ class TreeSource final : public Source {
 class BufferSource final : public Source {
  public:
   bool seek(std::optional<Bytes> key, Direction direction) override;
+  bool seek_past(Bytes key, Direction direction);
   bool step(Direction direction) override;
   Bytes key() const override { return row->first; }
   bool is_tombstone() const override { return row->second.kind == Write::Kind::erase; }
   std::optional<KeyRange> erased_around(Bytes key) override { return writes->erased_around(key); }
 
   const TableWrites* writes = nullptr;
-  TableWrites::Rows::const_iterator row;
+  TableWrites::Rows::Iterator row;
 };
 
 // Walks the visible rows of one range, in the direction of its last seek.
@@ -92,6 +93,9 @@ class MergeCursor {
     return base_->step(direction_) && in_range(key_ = base_->key());
   }
 
+  // The same after the writes of the last seek have changed, other than by a rollback.
+  bool step_after_writes();
+  const TableWrites* writes() const { return buffer_.writes; }
   Direction direction() const { return direction_; }
   // The current row, which comes either from `writes` or from a tree.
   Bytes key() const { return key_; }
@@ -112,6 +116,7 @@ class MergeCursor {
   bool settle();
   uint32_t nearest() const;
   bool skip_erased_range(uint32_t winner);
+  void step_below(uint32_t winner, Bytes key);
   void step_past(uint32_t winner);
 
   KeyRange range_;

@@ -124,8 +124,8 @@ std::optional<tree::Value> Workspace::find(Table table, Bytes key) {
   check_key(key);
   const Shape& shape = open(table);
   if (const TableWrites* written = writes_->find(table.id)) {
-    if (const auto row = written->rows.find(key); row != written->rows.end()) {
-      const Write& write = row->second;
+    if (const Write* row = written->rows.find(key)) {
+      const Write& write = *row;
       if (write.kind == Write::Kind::erase) return std::nullopt;
       if (write.kind == Write::Kind::put) return tree::Value{.local = write.value};
       found_bytes_ = sum(table.id, key, write.amount, Read::Kind::point).bytes();
@@ -197,8 +197,8 @@ bool Workspace::is_row_as_at(LogPosition earlier, Table table, Bytes key) {
 std::optional<Table> Workspace::find_table(Bytes name) {
   tree::check_table_name(*lane_, name);
   uint64_t table = 0;
-  if (const auto written = writes_->names().find(name); written != writes_->names().end()) {
-    table = written->second;
+  if (const uint64_t* written = writes_->names().find(name)) {
+    table = *written;
   } else {
     table = catalog_->known_table_named(*lane_, name);
     if (notes_reads()) reads_.add_name(name, table);
@@ -235,15 +235,16 @@ void Workspace::erase(Table table, Bytes key) {
 }
 
 // A bound that is no longer than a key and has the same keys on each side, unless all are before it.
-std::optional<std::string> Workspace::storable_bound(Bytes bound) const {
-  if (bound.size() <= key_bytes_max_) return std::string(bound);
-  return prefix_end(bound.substr(0, key_bytes_max_));
+std::optional<Bytes> Workspace::storable_bound(Bytes bound, std::optional<std::string>& buffer) const {
+  if (bound.size() <= key_bytes_max_) return bound;
+  return buffer = prefix_end(bound.substr(0, key_bytes_max_));
 }
 
 void Workspace::erase(Table table, const Range& range) {
   open(table);
-  const auto begin = storable_bound(range.begin);
-  const auto end = range.end ? storable_bound(*range.end) : std::nullopt;
+  std::optional<std::string> short_begin, short_end;
+  const auto begin = storable_bound(range.begin, short_begin);
+  const auto end = range.end ? storable_bound(*range.end, short_end) : std::nullopt;
   if (!begin || (end && *end <= *begin)) return;
   check_room(begin->size() + (end ? end->size() : 0));
   writes_->erase(table.id, KeyRange{*begin, end});

@@ -87,7 +87,7 @@ class Workspace {
   tree::Found find_noted(uint64_t table, const Shape& shape, Bytes key, Read::Kind kind);
   void check_key(Bytes key) const;
   void check_room(uint64_t more_bytes) const;
-  std::optional<std::string> storable_bound(Bytes bound) const;
+  std::optional<Bytes> storable_bound(Bytes bound, std::optional<std::string>& buffer) const;
 
   Pager& pager_;
   Pager::LanePtr lane_;

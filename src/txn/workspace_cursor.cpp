@@ -71,12 +71,28 @@ bool WorkspaceCursor::stay_off_rows() const {
        "the cursor lost its place when its last move failed; seek to a key to go on");
 }
 
+bool WorkspaceCursor::is_stretch_full() {
+  return read().leaves.size() >= stretch_leaves + 2 * shape_.layer_count;
+}
+
+// Whether a walk from there starts where the current read did. A loop that seeks the same key again and again then has one note.
+bool WorkspaceCursor::repeats_read(std::optional<Bytes> key, Direction direction) {
+  if (!read_index_ || direction != merged_.direction() || is_stretch_full()) return false;
+  return direction == Direction::forward ? key == Bytes(read().begin) : key == read().range().end;
+}
+
 bool WorkspaceCursor::step_with_care(Direction direction) {
-  const bool leaves_enough = notes_ && read().leaves.size() >= stretch_leaves + 2 * shape_.layer_count;
-  const bool same_read = direction == merged_.direction() && !leaves_enough;
-  if (same_read && writes_version_ == workspace_.writes().version()) {
+  const bool same_read = direction == merged_.direction() && !(notes_ && is_stretch_full());
+  const WriteSet& writes = workspace_.writes();
+  if (same_read && writes_version_ == writes.version()) {
     place_ = Place::lost;
     return arrive(merged_.step());
+  }
+  if (same_read && !writes.has_rolled_back_since(writes_version_) && merged_.writes() != nullptr &&
+      !merged_.writes()->dropped) {
+    place_ = Place::lost;
+    writes_version_ = writes.version();
+    return arrive(merged_.step_after_writes());
   }
   start_ = merged_.key();
   if (direction == Direction::forward) start_.push_back('\0');
@@ -87,12 +103,13 @@ bool WorkspaceCursor::start_at(std::optional<Bytes> key, Direction direction, bo
   place_ = Place::lost;
   if (writable_) workspace_.open(table_);
   writes_version_ = workspace_.writes().version();
-  if (notes_ && !same_read) {
+  if (notes_ && !same_read && !repeats_read(key, direction)) {
     finish_read();
     ReadSet& reads = workspace_.reads();
     read_index_ = reads.index_of(
         reads.add(table_.id, key ? Read::Kind::bounded : Read::Kind::unbounded, key.value_or("")));
     read().end = read().begin;
+    covers_nothing_ = true;
     KeyRange course = view_of(range_);
     if (key && direction == Direction::forward) course.begin = *key;
     if (key && direction == Direction::backward) course.end = key;
@@ -101,7 +118,7 @@ bool WorkspaceCursor::start_at(std::optional<Bytes> key, Direction direction, bo
   return arrive(merged_.seek(key, direction, workspace_.writes().find(table_.id)));
 }
 
-// Stretches the read to the row reached, or to the edge of the range if there was none.
+// Stretches the read to the row reached, or to the edge of the range if there was none. It never shrinks.
 bool WorkspaceCursor::arrive(bool on_row) {
   if (writable_) {
     const Write* write = on_row ? merged_.buffered() : nullptr;
@@ -110,9 +127,13 @@ bool WorkspaceCursor::arrive(bool on_row) {
   if (!notes_) return land(on_row);
   Read& covered = read();
   if (merged_.direction() == Direction::backward) {
-    covered.begin = on_row ? merged_.key() : range_.begin;
+    const Bytes reached = on_row ? merged_.key() : range_.begin;
+    if (std::exchange(covers_nothing_, false) || reached < covered.begin) covered.begin = reached;
   } else if (on_row) {
-    covered.end.assign(merged_.key()).push_back('\0');
+    if (const Bytes key = merged_.key(); tree::compare_keys(key, covered.end) >= 0) {
+      if (covered.end.size() != key.size() + 1) covered.end.resize(key.size() + 1);
+      *tree::copy_bytes(covered.end.data(), key) = '\0';
+    }
   } else if (range_.end) {
     covered.end = *range_.end;
   } else {

@@ -30,6 +30,8 @@ class WorkspaceCursor final : private tree::LeafObserver {
 
   void entered(const PageRef& leaf) override;
   bool seek_past_gap(std::optional<Bytes> key, Direction direction);
+  bool is_stretch_full();
+  bool repeats_read(std::optional<Bytes> key, Direction direction);
   bool step_with_care(Direction direction);
   bool start_at(std::optional<Bytes> key, Direction direction, bool same_read);
   bool arrive(bool on_row);
@@ -50,6 +52,8 @@ class WorkspaceCursor final : private tree::LeafObserver {
   Place place_ = Place::no_row;
   uint64_t writes_version_ = 0;
   std::optional<size_t> read_index_;
+  bool covers_nothing_ =
+      false;  // the read is new, so its beginning is not yet where a backward walk has got to
   std::string start_;
   std::optional<Gap> gap_;
   std::string value_bytes_;

@@ -7,6 +7,7 @@
 namespace wharf::txn {
 
 std::optional<KeyRange> TableWrites::erased_around(Bytes key) const {
+  if (erased.empty()) return std::nullopt;
   auto range = erased.upper_bound(key);
   if (range == erased.begin()) return std::nullopt;
   --range;
@@ -14,28 +15,21 @@ std::optional<KeyRange> TableWrites::erased_around(Bytes key) const {
   return found.ends_after(key) ? std::optional(found) : std::nullopt;
 }
 
-template <class Map>
-void WriteSet::assign(Map& map, Bytes key, const typename Map::mapped_type& value) {
-  const bool ascending = map.empty() || map.rbegin()->first < key;
-  const auto place = ascending ? map.end() : map.lower_bound(key);
-  if (place != map.end() && place->first == key) {
-    to_undo([&map, old = *place] { map[old.first] = old.second; });
-    place->second = value;
-    return;
-  }
-  const Bytes kept = arena_.copy(key);
-  to_undo([&map, kept] { map.erase(kept); });
-  map.emplace_hint(place, kept, value);
+auto WriteSet::undo_log() {
+  return [this](auto step) {
+    try {
+      to_undo(step);
+    } catch (...) {
+      step();
+      throw;
+    }
+  };
 }
 
-// The same node goes back, since a new one would lie in memory that the rollback frees.
-template <class Map>
-typename Map::iterator WriteSet::remove(Map& map, typename Map::iterator entry) {
-  if (marks_.empty()) return map.erase(entry);
-  const auto node = std::make_shared<typename Map::node_type>();
-  to_undo([&map, node] { map.insert(std::move(*node)); });
-  *node = map.extract(entry++);
-  return entry;
+template <class Value>
+void WriteSet::assign(SortedMap<Value>& map, Bytes key, const std::type_identity_t<Value>& value) {
+  map.assign(
+      key, value, [this](Bytes bytes) { return arena_.copy(bytes); }, undo_log());
 }
 
 TableWrites& WriteSet::writes_to(uint64_t table) {
@@ -63,14 +57,15 @@ void WriteSet::erase(uint64_t table, Bytes key) {
 void WriteSet::add_erased(TableWrites::Ranges& erased, KeyRange range) {
   if (range.end) range.end = arena_.copy(*range.end);
   const bool is_past_all =
-      erased.empty() || (erased.rbegin()->second && erased.rbegin()->second < range.begin);
+      erased.empty() || (erased.back().second && tree::compare_keys(*erased.back().second, range.begin) < 0);
   if (is_past_all) return assign(erased, range.begin, range.end);
   const auto is_reached = [&](auto other) {
     return other != erased.end() && (!range.end || other->first <= *range.end);
   };
   auto other = erased.upper_bound(range.begin);
   if (other != erased.begin()) {
-    const auto before = std::prev(other);
+    auto before = other;
+    --before;
     if (!before->second || *before->second >= range.begin) other = before;
   }
   for (; is_reached(other); ++other) {
@@ -78,7 +73,7 @@ void WriteSet::add_erased(TableWrites::Ranges& erased, KeyRange range) {
     if (range.end && (!other->second || *other->second > *range.end)) range.end = other->second;
   }
   assign(erased, range.begin, range.end);
-  for (other = erased.upper_bound(range.begin); is_reached(other);) other = remove(erased, other);
+  for (other = erased.upper_bound(range.begin); is_reached(other);) other = erased.erase(other, undo_log());
 }
 
 // Removing comes last. It can fail only where there is a savepoint, and then it can be undone.
@@ -89,7 +84,7 @@ void WriteSet::erase(uint64_t table, KeyRange range) {
     if (!writes.created) add_erased(writes.erased, range);
     for (auto row = writes.rows.lower_bound(range.begin);
          row != writes.rows.end() && range.ends_after(row->first);) {
-      row = remove(writes.rows, row);
+      row = writes.rows.erase(row, undo_log());
     }
   } catch (...) {
     undo_to(undo_count);
@@ -100,9 +95,9 @@ void WriteSet::erase(uint64_t table, KeyRange range) {
 
 bool WriteSet::add(uint64_t table, Bytes key, uint64_t amount) {
   TableWrites& writes = writes_to(table);
-  const auto row = writes.rows.find(key);
+  const Write* const row = writes.rows.find(key);
   Write earlier{.kind = writes.created || writes.erased_around(key) ? Write::Kind::erase : Write::Kind::add};
-  if (row != writes.rows.end()) earlier = row->second;
+  if (row != nullptr) earlier = *row;
 
   if (earlier.kind == Write::Kind::add) {
     set_row(writes, key, {.kind = Write::Kind::add, .amount = earlier.amount + amount});

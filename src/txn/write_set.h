@@ -8,6 +8,7 @@
 
 #include "txn/arena.h"
 #include "txn/large/layer_set.h"
+#include "txn/sorted_map.h"
 
 namespace wharf::txn {
 
@@ -30,8 +31,8 @@ struct Gap {
 
 // The ranges are erased first and the rows written after, so a row wins over a range that holds it.
 struct TableWrites {
-  using Rows = std::pmr::map<Bytes, Write>;
-  using Ranges = std::pmr::map<Bytes, std::optional<Bytes>>;  // begin to end; they never touch
+  using Rows = SortedMap<Write>;
+  using Ranges = SortedMap<std::optional<Bytes>>;  // begin to end; they never touch
 
   explicit TableWrites(std::pmr::memory_resource* memory) : rows(memory), erased(memory) {}
   std::optional<KeyRange> erased_around(Bytes key) const;
@@ -57,7 +58,7 @@ struct TableWrites {
 class WriteSet {
  public:
   using Tables = std::pmr::map<uint64_t, TableWrites>;
-  using Names = std::pmr::map<Bytes, uint64_t>;  // to the table that now has the name, or to 0
+  using Names = SortedMap<uint64_t>;  // to the table that now has the name, or to 0
 
   // One for each cursor: the bytes of the write that it shows, if any.
   struct Loan {
@@ -96,6 +97,7 @@ class WriteSet {
   uint64_t row_count() const;  // an erased range, a load, or a table created or dropped counts as one
   uint64_t version() const { return version_; }  // changes with every write and rollback
 
+  bool has_rolled_back_since(uint64_t version) const { return rolled_back_at_ > version; }
   // It changes whenever an absent row may have appeared in that table.
   uint64_t revivals(const TableWrites& table) const { return std::max(table.revived_at, rolled_back_at_); }
   std::optional<Gap>& last_gap() const { return last_gap_; }  // that any cursor found
@@ -112,10 +114,9 @@ class WriteSet {
   void set_row(TableWrites& table, Bytes key, const Write& write);
   void add_erased(TableWrites::Ranges& erased, KeyRange range);
   void undo_to(size_t undo_count);
-  template <class Map>
-  void assign(Map& map, Bytes key, const typename Map::mapped_type& value);
-  template <class Map>
-  typename Map::iterator remove(Map& map, typename Map::iterator entry);
+  template <class Value>
+  void assign(SortedMap<Value>& map, Bytes key, const std::type_identity_t<Value>& value);
+  auto undo_log();  // for a SortedMap
   template <class Step>
   void to_undo(Step step) {
     if (!marks_.empty()) undo_.emplace_back(step);

@@ -191,15 +191,6 @@ TEST_F(TreeCost, ScansPrefetchAndShortWalksDoNot) {
   }
 }
 
-TEST_F(TreeCost, WarmingReadsSiblingsOnlyIfThePutWould) {
-  const uint32_t depth = summary().depth;
-  pages.counts = {};
-  warm(pages, record.root, container_key(500), 220);
-  EXPECT_EQ(pages.counts.reads, depth);
-  warm(pages, record.root, container_key(501), 220);
-  EXPECT_EQ(pages.counts.reads, 2 * depth + 2);
-}
-
 TEST_F(TreeCost, ReadsAndPutsWithoutASplitAllocateNothing) {
   const std::array keys{container_key(510), container_key(514), container_key(518), container_key(511)};
   const std::string longer(600, 'x');

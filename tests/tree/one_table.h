@@ -13,7 +13,6 @@
 #include "tree/destroy.h"
 #include "tree/run_page.h"
 #include "tree/value_pages.h"
-#include "tree/warm.h"
 #include "tree/writer.h"
 
 namespace wharf::tree {

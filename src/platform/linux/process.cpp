@@ -16,6 +16,7 @@
 #include <climits>
 #include <ctime>
 #include <map>
+#include <memory>
 #include <mutex>
 #include <system_error>
 
@@ -96,7 +97,9 @@ void yield() {
 }
 
 void prefer_huge_pages(void* memory, size_t size) {
-  madvise(memory, size, MADV_HUGEPAGE);
+  const size_t page_bytes = sysconf(_SC_PAGESIZE);
+  if (std::align(page_bytes, page_bytes, memory, size) != nullptr)
+    madvise(memory, size - size % page_bytes, MADV_HUGEPAGE);
 }
 
 // The kernel leaves alone a range that has no page yet.

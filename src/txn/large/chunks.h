@@ -16,7 +16,7 @@ class Chunk final : public PageEditor {
         pages_(pages),
         floor_(pages.pages_left() - std::min(budget_pages, pages.pages_left())) {}
 
-  PageRef read(PageId id) override { return pages_.read(id); }
+  PageRef read(PageId id) override { return held_.emplace_back(pages_.read(id)); }
   void read_into(PageId id, MutableBytes body) override { pages_.read_into(id, body); }
   void prefetch(PageId first, uint32_t count) override { pages_.prefetch(first, count); }
   char* edit(PageId id) override { return pages_.edit(id); }
@@ -31,6 +31,7 @@ class Chunk final : public PageEditor {
  private:
   PageEditor& pages_;
   uint32_t floor_;
+  std::vector<PageRef> held_;  // so what a rehearsal reads is still cached for the build in the turn
 };
 
 class Chunker {

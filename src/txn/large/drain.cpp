@@ -3,8 +3,8 @@
 #include "base/hooks.h"
 #include "tree/catalog.h"
 #include "tree/cursor.h"
+#include "tree/graft.h"
 #include "tree/leaks.h"
-#include "tree/warm.h"
 #include "tree/writer.h"
 
 namespace wharf::txn {
@@ -17,7 +17,8 @@ struct Entry {
   std::string value;
 };
 
-std::optional<Range> first_range(PageReader& pages, const LayerEntry& layer) {
+// The steps that have cursors are never inlined, so that those are not all on the stack at once.
+[[gnu::noinline]] std::optional<Range> first_range(PageReader& pages, const LayerEntry& layer) {
   if (layer.erased.root == 0) return std::nullopt;
   tree::Cursor ranges(pages, layer.erased.root);
   if (!ranges.first()) return std::nullopt;
@@ -34,20 +35,23 @@ void discard(PageEditor& pages, uint64_t hidden_id, PageId root) {
 
 // While a range is listed, puts of its keys go into the layer (apply.h). So whatever the base holds there is
 // old, and each chunk can start again at the range's beginning.
-void erase_ranges(Chunk& pages, const LayerEntry& layer, PageId base, uint32_t ranges_max) {
+[[gnu::noinline]] void erase_ranges(Chunk& pages, const LayerEntry& layer, PageId base, uint32_t ranges_max) {
   std::optional<std::string> rest;
   {
     tree::Cursor ranges(pages, layer.erased.root);
     tree::Writer writer(pages, base);
     std::string buffer;
     ranges.first();
-    for (uint32_t done = 0;
-         ranges.valid() && !rest && (done == 0 || (done < ranges_max && pages.pages_left() > 0));) {
+    uint32_t done = 0;
+    const auto has_room = [&, leaves_max = pages.pages_left()] {
+      return done < ranges_max && writer.descents() < leaves_max && pages.pages_left() > 0;
+    };
+    while (ranges.valid() && !rest && (done == 0 || has_room())) {
       Range joined{std::string(ranges.key())};
       do {
         joined.end = erased_range_at(pages, ranges, buffer).end;
         ++done;
-      } while (ranges.next() && joined.end && done < ranges_max && pages.pages_left() > 0 &&
+      } while (ranges.next() && joined.end && has_room() &&
                writer.has_no_row_between(*joined.end, ranges.key()));
       if (writer.erase_range(joined.begin, view_of(joined).end)) rest = joined.begin;
     }
@@ -57,25 +61,51 @@ void erase_ranges(Chunk& pages, const LayerEntry& layer, PageId base, uint32_t r
       .erase_range("", rest);  // any that stay are done again
 }
 
-void move_rows(Chunk& pages, PageId rows_root, PageId base, uint32_t rows_max) {
+// What one chunk may still do. Pages that it only reads take time too.
+struct Allowance {
+  int64_t rows;
+  int64_t leaves;  // of the base
+};
+
+// Copies rows from the layer's first leaf, and at least one. Returns whether the layer has more.
+[[gnu::noinline]] bool copy_rows(Chunk& pages, PageId rows_root, PageId base, Allowance& left) {
   std::optional<std::string> rest;
   {
     tree::Cursor rows(pages, rows_root);
     tree::Writer writer(pages, base);
-    uint32_t moved = 0;
-    for (rows.first(); rows.valid() && (moved == 0 || (moved < rows_max && pages.pages_left() > 0));
-         rows.next(), ++moved) {
-      if (rows.value().flag) {
-        writer.erase(rows.key());
-      } else {
-        writer.adopt(rows.key(), rows.value());
+    rows.first();
+    const PageId leaf = rows.leaf().id();
+    const auto step = [&] {
+      return rows.next() && --left.rows > 0 && rows.leaf().id() == leaf && writer.descents() < left.leaves &&
+             pages.pages_left() > 0;
+    };
+    std::string erased;
+    for (bool goes_on = rows.valid(); goes_on;) {
+      if (const tree::Value value = rows.value(); !value.flag) {
+        writer.adopt(rows.key(), value);
+        goes_on = step();
+        continue;
       }
+      erased = rows.key();
+      goes_on = step();
+      goes_on&& rows.value().flag ? writer.erase_before(erased, rows.key()) : void(writer.erase(erased));
     }
+    left.leaves -= writer.descents();
     if (rows.valid()) rest = rows.key();
   }
   if (tree::Writer(pages.whole_commit(), rows_root).erase_range("", rest, tree::ValuePages::keep)) {
     throw EditorFull{};
   }
+  return rest.has_value();
+}
+
+void move_rows(Chunk& pages, PageId rows_root, PageId base, uint32_t rows_max) {
+  Allowance left{rows_max, std::min(rows_max, pages.pages_left())};
+  do {
+    const uint32_t leaves_max = std::min<int64_t>(left.leaves, pages.pages_left());
+    const uint32_t grafted = tree::graft_leaves(pages.whole_commit(), rows_root, base, leaves_max);
+    if (grafted != 0 || !copy_rows(pages, rows_root, base, left)) return;
+  } while (left.rows > 0 && left.leaves > 0 && pages.pages_left() > 0);
 }
 
 tree::TableRecord table_of(PageReader& pages, const Entry& entry) {
@@ -160,35 +190,6 @@ void retire(PageEditor& pages, PublishedSets published, uint32_t index) {
   published.write(pages);
 }
 
-// Reads the pages that the next chunk will need. Returns how many rows they are good for.
-uint32_t warm_layer(PageReader& pages, const Entry& entry, uint32_t budget_pages) {
-  const LayerEntry layer = LayerEntry::parse(pages, entry.value);
-  const auto table = tree::find_table(pages, entry.key.table());
-  if (!table) return 1;
-
-  uint32_t count = 0;
-  uint64_t leaves = 0;
-  const bool erasing = first_range(pages, layer).has_value();
-  tree::Cursor cursor(pages, erasing ? layer.erased.root : layer.rows.root);
-  tree::Path path(pages, table->root);
-  PageId last_leaf = 0;
-  std::string buffer;
-  for (cursor.first(); cursor.valid() && count < Chunk::rows_max && leaves < budget_pages; cursor.next()) {
-    ++count;
-    if (erasing) {
-      const KeyRange range = erased_range_at(pages, cursor, buffer);
-      leaves += tree::warm_range(pages, table->root, range.begin, range.end, budget_pages);
-      continue;
-    }
-    const tree::Value value = cursor.value();
-    path.seek(cursor.key());
-    if (std::exchange(last_leaf, path.leaf().page.id()) == path.leaf().page.id()) continue;
-    tree::warm(pages, table->root, cursor.key(), value.flag ? std::nullopt : std::optional(value.size()));
-    ++leaves;
-  }
-  return std::max(count, 1U);
-}
-
 }  // namespace
 
 struct Drain::Step {
@@ -235,7 +236,7 @@ std::optional<Drain::Step> Drain::next_step(PageReader& pages, const PublishedSe
   return std::nullopt;
 }
 
-void Drain::take_steps(Chunk& pages, uint32_t rows_max, Edits edits) {
+void Drain::take_steps(Chunk& pages, Edits edits) {
   for (uint32_t done = 0; done < tables_per_chunk_max && (done == 0 || pages.pages_left() > 0); ++done) {
     PublishedSets published = PublishedSets::read(pages);
     const std::optional<Step> step = next_step(pages, published, edits);
@@ -251,7 +252,7 @@ void Drain::take_steps(Chunk& pages, uint32_t rows_max, Edits edits) {
       tree::discard_tree(pages, tree::drop_table(pages, entry.key.table()).root);
     } else if (step->replaces_base) {
       return replace_base(pages, entry, edits == Edits::committed);
-    } else if (!drain_layer(pages, entry, done == 0 ? rows_max : 1)) {
+    } else if (!drain_layer(pages, entry, done == 0 ? Chunk::rows_max : 1)) {
       return;
     }
     tree::Writer(pages, published.sets[step->set].directory.root).erase(entry.key.bytes());
@@ -282,13 +283,11 @@ bool Drain::chunk(Lane& lane, Chunker& chunker, const std::vector<uint64_t>* onl
       if (!must_finish_ && blame_.layer != 0 && sometimes("txn.passes_layer"))
         fail(Errc::io, lane.path(), "a test has this layer pass for stuck");
       if (beats_ != nullptr) beats_->add();
-      const bool moves_rows = blame_.layer != 0 && !step->replaces_base;
-      const uint32_t rows = moves_rows ? warm_layer(lane, *step->entry, chunker.budget_pages()) : 1;
       lane.unpin();
       in_the_commit = true;
       chunker.commit(lane, [&](Chunk& pages) {
         in_the_commit = false;
-        take_steps(pages, rows, Edits::committed);
+        take_steps(pages, Edits::committed);
         in_the_commit = true;
       });
       reached("txn.drained_chunk");

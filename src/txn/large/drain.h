@@ -1,7 +1,8 @@
 // Moving published layer sets into their tables, oldest first.
 //
 // For each table: its ranges are erased from the base and then forgotten; its rows are moved to the base,
-// large values by reference; and its entry goes. Each step leaves what readers see as it was.
+// large values by reference, and whole leaves too where they can be (tree/graft.h); and its entry goes.
+// Each step leaves what readers see as it was.
 //
 // A layer whose step needs a page that cannot be read, or more than a commit holds, is *stuck*. It stays, as do
 // later layers of its table, and the drain goes past them. If a later set drops that table or erases all of it,
@@ -29,7 +30,7 @@ class Drain {
   // The lane loses its snapshot.
   bool chunk(Lane& lane, Chunker& chunker, const std::vector<uint64_t>* only_sets = nullptr);
   // The edits of one chunk, on pages that no transaction will ever see.
-  void take_private_steps(Chunk& pages) { take_steps(pages, Chunk::rows_max, Edits::kept_private); }
+  void take_private_steps(Chunk& pages) { take_steps(pages, Edits::kept_private); }
 
   // These two go by what the last chunk went past.
   const Stuck& stuck() const { return passed_; }
@@ -46,8 +47,7 @@ class Drain {
   };
 
   std::optional<Step> next_step(PageReader& pages, const PublishedSets& published, Edits edits);
-  // It moves at most `rows_max` rows of its first table.
-  void take_steps(Chunk& pages, uint32_t rows_max, Edits edits);
+  void take_steps(Chunk& pages, Edits edits);
 
   platform::Counter* beats_;
   bool must_finish_;

@@ -98,17 +98,20 @@ bool LayerSetWriter::read_base(uint64_t id, const TableWrites& table) {
     return true;
   };
   for (const auto& [begin, end] : table.erased) {
+    const auto ends_in_leaf = [&, &bound = end] {
+      return path && bound && path->leaf().node.has_key_from(*bound);
+    };
+    if (ends_in_leaf()) continue;
     for (std::string from(begin);; from = path->leaf().node.key(0)) {
       if (!seek(from)) return false;
-      const tree::Node& leaf = path->leaf().node;
-      if (end && leaf.count() != 0 && leaf.compare(leaf.count() - 1, *end) >= 0) break;
-      if (!path->step_leaf(Direction::forward)) break;
+      if (ends_in_leaf() || !path->step_leaf(Direction::forward)) break;
     }
   }
+  path.reset();
   for (auto row = table.rows.begin(); row != table.rows.end(); ++row) {
-    ahead.before_key(workspace_.lane(), workspace_.view().shape(id).base, row, table.rows.end(),
-                     [](const auto& later) -> Bytes { return later.first; });
-    if (!seek(row->first)) return false;
+    ahead.before_key(workspace_.lane(), path ? path->root() : workspace_.view().shape(id).base, row,
+                     table.rows.end(), [](const auto& later) -> Bytes { return later.first; });
+    if (!(path && path->leaf_ends_after(row->first)) && !seek(row->first)) return false;
   }
   return true;
 }
@@ -229,7 +232,7 @@ void LayerSetWriter::abandon() noexcept {
 }
 
 uint64_t LayerSetWriter::amount_of(const Read& counter) const {
-  return workspace_.writes().find(counter.table)->rows.at(counter.begin).amount;
+  return workspace_.writes().find(counter.table)->rows.find(counter.begin)->amount;
 }
 
 void LayerSetWriter::put_counter(PageEditor& pages, const Read& counter, const Sum& sum) const {
