@@ -19,8 +19,14 @@ constexpr uint32_t small_mirror_blocks = 8;
 void renew_in_tray(RootWriter& piece, PageBuilder& builder, uint32_t number, std::vector<PageId> pages) {
   const Grid& grid = piece.grid();
   Tray tray = piece.trays().at(number);
+  const auto has_lapsed = [&](const Sheaf& sheaf) { return sheaf.has_lapsed(piece.root().serial); };
+  if (std::ranges::any_of(tray, &Sheaf::is_unknown)) return;
+  if (std::erase_if(tray, has_lapsed) != 0) {
+    reached("sweep.drops_lapsed_mirror");
+    piece.trays().set(number, tray);
+  }
   const auto is_in_tray = [&](PageId id) { return has_group(tray, grid.group_of(id)); };
-  if (std::ranges::all_of(pages, is_in_tray) || std::ranges::any_of(tray, &Sheaf::is_unknown)) return;
+  if (std::ranges::all_of(pages, is_in_tray)) return;
 
   // A mirror comes before the tray's changes, so it cannot be made again for a group that has some.
   const auto has_changes = [&](PageId id) { return piece.trays().has_changes(grid.group_of(id)); };
@@ -39,7 +45,7 @@ void renew_in_tray(RootWriter& piece, PageBuilder& builder, uint32_t number, std
   std::vector<char> page(grid.page_bytes);
   for (const PageId id : pages) {
     const uint32_t group = grid.group_of(id);
-    const auto read = [&] { builder.read(id, piece.root().floor_of(group), false, page); };
+    const auto read = [&] { builder.probe(id, piece.root().floor_of(group), page); };
     const Line line = piece.map().line(group);
     const bool may_be_stored = (line.pages() & page_bit(grid.index_of(id))) != 0 || line.lost != 0 ||
                                piece.map().is_unreadable(group);
@@ -52,6 +58,7 @@ void renew_in_tray(RootWriter& piece, PageBuilder& builder, uint32_t number, std
   reached("sweep.writes_mirror");
   Sheaf mirror = write_sheaf(piece, versions);
   mirror.newest = no_position;
+  mirror.serial = static_cast<uint32_t>(piece.root().serial);
   tray.insert(tray.begin(), std::move(mirror));
   piece.trays().set(number, std::move(tray));
 }
@@ -62,7 +69,7 @@ void renew_mirrors(RootWriter& piece, PageBuilder& pages) {
   const Grid& grid = piece.grid();
   PlainReader reader(
       grid.page_bytes, piece.file().path(),
-      [&](PageId id, MutableBytes page) { pages.read(id, piece.root().target, false, page); },
+      [&](PageId id, MutableBytes page) { pages.probe(id, piece.root().target, page); },
       [](PageId /*first*/, uint32_t /*count*/) {});
   std::map<uint32_t, std::vector<PageId>> by_tray;
   for (const PageId id : tree::catalogue_pages(reader))

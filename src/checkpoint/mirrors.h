@@ -1,7 +1,7 @@
 // Keeps two more copies of the pages that every table needs: the root page, the space page and the catalogue's trees.
 //
 // They lie in *mirrors* (store/trays.h). A piece that changes a group's line takes its mirror along, which also mends a
-// damaged page, and then makes a new one for the same root. So no root has a mirror that is older than its line.
+// damaged page, and then makes a new one for the same root. It also replaces any mirror that has lapsed.
 #pragma once
 
 #include "read/page_builder.h"

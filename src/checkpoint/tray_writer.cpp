@@ -37,7 +37,7 @@ bool TrayWriter::take(uint32_t group, GroupVersions& versions) {
   reached("sweep.empties_tray");
   GroupVersions older;
   for (const Sheaf& sheaf : piece_.trays().at(tray_of(grid_, group))) {
-    if (!sheaf.has(group)) continue;
+    if (!sheaf.has(group) || sheaf.has_lapsed(piece_.root().serial)) continue;
     if (sheaf.is_unknown()) return false;
     reached("sweep.reads_part");
     SoundCopy sound = SoundCopy::none;

@@ -21,7 +21,8 @@ inline Grid grid_of(const Region& region) {
 // a block that needs it, so an older release never meets such a block.
 inline constexpr uint64_t feed_feature = 1;   // the pages may hold a feed, which every writer must keep up
 inline constexpr uint64_t trays_feature = 2;  // the root ends with the top of the trays, and some are in use
-inline constexpr uint64_t known_features = feed_feature | trays_feature;
+inline constexpr uint64_t mirror_serials_feature = 4;  // a mirror counts only if it bears this root's serial
+inline constexpr uint64_t known_features = feed_feature | trays_feature | mirror_serials_feature;
 
 struct RootHeader {
   static constexpr uint64_t magic_number = 0x6F6F'5266'7261'6857;  // "WharfRoo"

@@ -15,8 +15,9 @@ uint64_t sheet_blocks_max(const Grid& grid, uint64_t groups, uint64_t file_block
   const uint64_t leaves = map_leaves(grid, groups);
   const uint64_t map = std::min(tree_sheets(grid, leaves), (uint64_t{lines} + 1) * path_sheets(grid, leaves));
   const uint64_t bitmap = tree_sheets(grid, file_blocks / blocks_per_leaf(grid) + 1);
-  const uint64_t trays = path_sheets(
-      grid, uint64_t{tray_of(grid, groups - 1)} * leaves_per_tray + 1);  // the lines are of one zone
+  const uint64_t tray_leaves = uint64_t{tray_of(grid, groups - 1)} * leaves_per_tray + 1;
+  const uint64_t changed_trays = tray_leaves == 1 ? 1 : 2;  // the first, and that of the lines' one zone
+  const uint64_t trays = changed_trays * path_sheets(grid, tray_leaves);
   return 2 * (1 + map + bitmap + trays) + grid.blocks_for(physical_sector_bytes) - 1;
 }
 
@@ -25,7 +26,8 @@ RootWriter::RootWriter(const platform::File& file, const Grid& grid, Root last, 
       root_(std::move(last)),
       map_(source_, root_.map),
       free_(source_, root_),
-      trays_(source_, root_.trays, root_.page_limit, [this](Extent blocks) { release(blocks); }) {
+      trays_(source_, root_.trays, root_.serial, root_.page_limit,
+             [this](Extent blocks) { release(blocks); }) {
   free_.release(copies);
 }
 
@@ -100,6 +102,7 @@ std::vector<Copies> RootWriter::take_blocks_for_sheets() {
 }
 
 RootRef RootWriter::write_root() {
+  trays_.carry_mirrors_over();
   const std::vector<Copies> places = take_blocks_for_sheets();
   make_room(root_.end);
   inspect(places);
@@ -110,7 +113,8 @@ RootRef RootWriter::write_root() {
   };
   root_.map = map_.write(place);
   root_.trays = trays_.write(place);
-  root_.features = (root_.features & ~trays_feature) | (root_.trays.sheet.is_empty() ? 0 : trays_feature);
+  constexpr uint64_t of_trays = trays_feature | mirror_serials_feature;
+  root_.features = (root_.features & ~of_trays) | (root_.trays.sheet.is_empty() ? 0 : of_trays);
   free_.write(place);
   ++root_.serial;
   const std::vector<char> sheet = encode_root(root_, grid());

@@ -30,7 +30,7 @@ struct SheafRef {
   uint64_t digest = 0;
   LogPosition newest{};  // the highest stamp in it
   uint32_t credit = 0;   // see checkpoint/merge_policy.h
-  uint32_t spare = 0;
+  uint32_t serial = 0;   // for a mirror, the low half of that of the root in which it counts
 
   uint32_t slot_of(uint32_t group) const { return group % slots; }
   // Each copy ends with so many blocks that it can share no sector with the other.

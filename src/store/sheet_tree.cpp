@@ -101,11 +101,6 @@ void SheetTree::change(Position position, bool empty) {
   if (position.level < top_.height) change(parent_of(position));
 }
 
-void SheetTree::amend(uint64_t leaf, const SheetRef& ref) {
-  entry_for({0, leaf}) = ref;
-  if (top_.height > 0) change(parent_of({0, leaf}));
-}
-
 void SheetTree::give_up(uint64_t leaf, const SheetRef& stand_in) {
   change({0, leaf});
   changed_.erase({0, leaf});

@@ -78,7 +78,6 @@ class SheetTree {
 
   // The sheet will be written again, or left out if it is a leaf and is `empty`.
   void change(Position position, bool empty = false);
-  void amend(uint64_t leaf, const SheetRef& ref);         // which names the same copies
   void give_up(uint64_t leaf, const SheetRef& stand_in);  // which has no copies. The leaf must have a parent
   void cover(uint64_t leaf);                              // makes the tree high enough to have it
   uint64_t leaves_max() const { return uint64_t{1} << bits_ * top_.height; }  // at this height

@@ -16,7 +16,7 @@ uint64_t stretch_bit(const Grid& grid, uint32_t place) {
   return uint64_t{1} << (place >> std::countr_zero(groups_per_tray(grid) / 64));
 }
 
-// The digest in the reference of a leaf whose mirrors no longer count.
+// Release 0.5 gave mirrors no serial. It left this digest in the reference of a leaf whose mirrors had lapsed.
 uint64_t voided(uint64_t digest) {
   return digest >> 20 << 20;
 }
@@ -24,7 +24,7 @@ uint64_t voided(uint64_t digest) {
 bool makes_sense(const SheafRef& sheaf, const Grid& grid) {
   return sheaf.copies.second != 0 && sheaf.slots != 0 && sheaf.slots <= groups_per_tray(grid) &&
          sheaf.bytes > SlotRange::offset(sheaf.slots + 1) && sheaf.bytes <= SheafRef::bytes_max &&
-         sheaf.spare == 0;
+         (sheaf.serial == 0 || sheaf.newest == no_position);
 }
 
 }  // namespace
@@ -81,16 +81,10 @@ TrayAsRead& Trays::load(uint32_t number) {
   if (const auto found = trays_.find(number); found != trays_.end()) return found->second;
   const uint64_t leaf = uint64_t{number} * leaves_per_tray;
   std::array refs{tree_.ref_at({0, leaf}), tree_.ref_at({0, leaf + 1})};
+  if (refs[0].is_stored() && refs[0].total == 0 && sometimes("tray.misses_mirrors"))
+    refs[0].digest = ~refs[0].digest;
   TrayAsRead read = read_tray(source_.file, source_.grid, refs);
   source_.show_progress();
-  for (uint32_t index = 0; index < leaves_per_tray; ++index) {
-    SheetRef& ref = refs[index];
-    if (read.sound[index] != SoundCopy::none || !ref.is_stored() || ref.digest == voided(ref.digest))
-      continue;
-    reached("tray.voids_mirrors");
-    ref.digest = voided(ref.digest);
-    tree_.amend(leaf + index, ref);
-  }
   if (std::ranges::max(read.sound) != SoundCopy::first) source_.note_damage();
   TrayAsRead& kept = trays_[number] = std::move(read);
   if (std::ranges::count(kept.sound, SoundCopy::second) != 0 && source_.mends) note_changed(number);
@@ -222,6 +216,19 @@ void Trays::set(uint32_t number, Tray tray) {
 
 void Trays::move_leaf(uint64_t leaf) {
   note_changed(leaf / leaves_per_tray);
+}
+
+// A writer reads a tray before it changes any of its lines, and takes those groups out of the mirrors. The first tray has
+// the pages that every table needs, so its mirrors are kept up even by a writer that changes nothing there.
+void Trays::carry_mirrors_over() {
+  load(0);
+  for (auto& [number, read] : trays_) {
+    for (Sheaf& sheaf : read.tray) {
+      if (!sheaf.is_mirror() || sheaf.has_lapsed(serial_)) continue;
+      sheaf.serial = static_cast<uint32_t>(serial_ + 1);
+      note_changed(number);
+    }
+  }
 }
 
 TreeTop Trays::write(const SheetTree::Place& place) {

@@ -6,9 +6,9 @@
 // same root, so no sheaf is ever changed.
 //
 // A sheaf with no stamp is a *mirror*. It has no changes, only whole copies of pages as their lines have them, for readers
-// who find those damaged (checkpoint/mirrors.h). Mirrors come first in the list. A writer that cannot read a leaf may change
-// the lines that its mirrors copy. So it *voids* them, by a mark in the leaf's reference, or they would bring back old pages
-// if the leaf became readable again.
+// who find those damaged (checkpoint/mirrors.h). Mirrors come first in the list. One that had fallen behind its line would
+// bring back old pages, so a mirror counts only in the root whose serial it bears. Each writer gives its root's serial to
+// those that it has kept up. Any other has *lapsed*, as when the writer could not read its leaf.
 //
 // The list lies in two leaves of a tree of sheets. The second is empty as a rule, and is there so that the list can go on
 // while the first cannot be read. In a leaf's reference, `most` is the highest stamp in its sheaves, and `total` has a bit for
@@ -41,6 +41,9 @@ struct Sheaf : SheafRef {
   // It stands for all that a leaf lists, of which neither copy is sound.
   bool is_unknown() const { return slots == 0; }
   bool is_mirror() const { return newest == no_position; }
+  bool has_lapsed(uint64_t root_serial) const {
+    return is_mirror() && serial != static_cast<uint32_t>(root_serial);
+  }
   // The group is one of its tray's.
   bool has(uint32_t group) const { return (groups[group / 64 & (groups.size() - 1)] >> group % 64 & 1) != 0; }
   void add(uint32_t group) { groups[group / 64 & (groups.size() - 1)] |= uint64_t{1} << group % 64; }
@@ -68,8 +71,13 @@ TrayAsRead read_tray(const platform::File& file, const Grid& grid,
 // One root's trays, and the changes that the next root makes to them. A leaf with no sound copy stays as it is.
 class Trays {
  public:
-  Trays(const SheetSource& source, const TreeTop& top, PageId page_limit, std::function<void(Extent)> release)
-      : source_(source), tree_(source, top), page_limit_(page_limit), release_(std::move(release)) {}
+  Trays(const SheetSource& source, const TreeTop& top, uint64_t serial, PageId page_limit,
+        std::function<void(Extent)> release)
+      : source_(source),
+        tree_(source, top),
+        serial_(serial),
+        page_limit_(page_limit),
+        release_(std::move(release)) {}
 
   const Tray& at(uint32_t number);
   bool has(uint32_t group) { return has_group(at(tray_of(source_.grid, group)), group); }
@@ -90,6 +98,7 @@ class Trays {
   SheetTree& tree() { return tree_; }
   const SheetTree& tree() const { return tree_; }
   void move_leaf(uint64_t leaf);  // has it written again as it is
+  void carry_mirrors_over();      // to the next root. Call it once, after the last change
   TreeTop write(const SheetTree::Place& place);
 
  private:
@@ -101,7 +110,8 @@ class Trays {
 
   const SheetSource& source_;
   SheetTree tree_;
-  PageId page_limit_;  // of the last root
+  uint64_t serial_;    // of the last root
+  PageId page_limit_;  // the same
   std::function<void(Extent)> release_;
   std::map<uint32_t, TrayAsRead> trays_;  // that have been read
 };

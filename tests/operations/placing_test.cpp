@@ -1,6 +1,7 @@
 // Loads and large values, which go straight to the main file (checkpoint/placer.h).
 #include "api/state.h"
 #include "operations/fixture.h"
+#include "wharf/diagnostics.h"
 
 namespace wharf::test {
 namespace {
@@ -83,6 +84,19 @@ TEST_F(Placing, ASnapshotKeepsADroppedTableWhosePagesAreLoadedAgain) {
   db_.checkpoint();
   EXPECT_TRUE(contents_of(std::move(old))["t"] == rows_);
   EXPECT_TRUE(contents_of(db_.snapshot())["t"] == other_rows_);
+}
+
+// The catalogue takes pages that were placed since the last checkpoint, so the early pieces can find no version to mirror.
+TEST_F(Placing, ACatalogueThatGrowsIntoPlacedPagesRaisesNoFalseAlarm) {
+  db_.checkpoint();
+  load(db_, "t", rows_);
+  drop("t");
+  db_.update([](Transaction& writes) {
+    for (int table = 0; table < 1000; ++table) writes.create_table(key_of(table) + std::string(150, 'x'));
+  });
+  instrumented::always_choose("sweep.small_piece");
+  db_.checkpoint();
+  for (const RecordedError& error : diagnose(db_).errors) ADD_FAILURE() << error.name;
 }
 
 TEST_F(Placing, ALoaderThatWakesBeforeAWriteHarmsNoLaterLoad) {

@@ -123,7 +123,7 @@ TEST_F(TraysInUse, CompactionEmptiesThemOfChanges) {
   EXPECT_EQ(newest_change(), 0);
   change_and_checkpoint(40);
   EXPECT_GT(newest_change(), 0);
-  EXPECT_EQ(root_of(open_file(closed_copy())).features, trays_feature);
+  EXPECT_EQ(root_of(open_file(closed_copy())).features, trays_feature | mirror_serials_feature);
   compact(db(), {.pace = {.bytes_per_second = 0}});
   EXPECT_EQ(newest_change(), 0);
   EXPECT_TRUE(rows() == model_);
