@@ -1,5 +1,4 @@
 // The file system, and the room on it.
-#include <linux/magic.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
 #include <sys/sysmacros.h>
@@ -18,8 +17,10 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* file_system = "file system";
-// Older headers lack these. An open also refuses rarer network file systems, and says so.
+// The types that statfs gives, some of which older kernel headers lack. An open also refuses rarer network file systems, and says so.
 constexpr uint32_t fuse = 0x65735546, nfs = 0x6969, cifs = 0xFF534D42, smb2 = 0xFE534D42;
+constexpr uint32_t overlay = 0x794C7630, tmpfs = 0x01021994, ramfs = 0x858458F6;
+constexpr uint32_t ext4 = 0xEF53, xfs = 0x58465342, btrfs = 0x9123683E;
 constexpr uint64_t room_min = 16 << 20;
 constexpr uint64_t free_files_min = 16;
 
@@ -63,17 +64,17 @@ Findings faults_of(uint32_t type, dev_t device) {
              "other's commits.",
              "Move the database to a local disk. To reach other hosts, use standbys."}};
   }
-  if (type == OVERLAYFS_SUPER_MAGIC) {
+  if (type == overlay) {
     return {{Finding::warning, file_system,
              "It is an overlay, such as a container's own layer, which is deleted with the container.",
              "Put the database's directory on a volume."}};
   }
-  if (type == TMPFS_MAGIC || type == RAMFS_MAGIC) {
+  if (type == tmpfs || type == ramfs) {
     return {{Finding::warning, file_system, "It is in memory, so the database is lost when the host stops.",
              "Move the database to a disk, unless its rows can be made again."}};
   }
-  if (type == EXT4_SUPER_MAGIC) return faults_of_ext4(device);
-  if (type == XFS_SUPER_MAGIC || type == BTRFS_SUPER_MAGIC) return {};
+  if (type == ext4) return faults_of_ext4(device);
+  if (type == xfs || type == btrfs) return {};
   return {{Finding::unknown, file_system, "It is not ext4, XFS or btrfs, on which Wharf is tested.",
            "Make sure that it is local, and that its syncs reach the disk."}};
 }
