@@ -185,7 +185,8 @@ uint64_t spare_bytes_for(uint32_t page_bytes, uint32_t segment_bytes, PageId pag
 }  // namespace
 
 // A call that fails may keep what it got, and so leave no room for the file's name.
-void allocate_first_reserve(const platform::File& file) {
+uint64_t allocate_first_reserve(const platform::File& file) {
+  uint64_t full_size = 0;
   file.errors().attempt("checkpoint.reserve", [&] {
     const FileHeader header = read_file_header(file).value();
     const Grid grid(header.identity.page_bytes, header.identity.segment_bytes);
@@ -195,9 +196,11 @@ void allocate_first_reserve(const platform::File& file) {
             blocks_needed(grid, root.full_images, root.end, root.used_groups, root.page_limit) - root.end) +
         spare_bytes_for(grid.page_bytes, header.identity.segment_bytes,
                         std::min<uint64_t>(root.page_limit, uint64_t{root.used_groups} * grid.group_pages));
+    full_size = grid.offset_of_block(root.end) + bytes;
     const uint64_t room = std::max(file.disk_room(), bytes_for_a_name) - bytes_for_a_name;
     if (room >= bytes / 2) file.allocate(grid.offset_of_block(root.end), std::min(room, bytes));
   });
+  return full_size;
 }
 
 // Nothing past the root's end is taken for allocated; see restore_reserve.

@@ -36,7 +36,8 @@
 namespace wharf {
 
 // For a restored or upgraded file that is whole, and that nobody can open yet. It adds the spare too, if the disk has room.
-void allocate_first_reserve(const platform::File& file);
+// Returns the size that the file has with all of both.
+uint64_t allocate_first_reserve(const platform::File& file);
 // For the first opener, after the log's recovery.
 void recover_room(const Region& region, const platform::File& file, const Root& root);
 // Allocates what a first commit needs in the log, before a checkpoint can take that room. Returns whether

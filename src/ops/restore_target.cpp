@@ -114,9 +114,17 @@ void RestoreTarget::finish(PageId page_limit, uint64_t features, Origin origin, 
                   pages().finish(page_limit, database_id, horizon, features), heritage);
   seal(mutable_bytes_of(origin), database_id);
   file.write(Origin::offset, bytes_of(origin));
-  allocate_first_reserve(file);
+  const uint64_t full_size = allocate_first_reserve(file);
+  const uint64_t size = file.status().size;
   new_->publish([&] { return claim(); });
-  if (old_) unrecorded("`wharf compact` names a log that stays", [&] { remove_log_of(*old_, file); });
+  if (!old_) return;
+  unrecorded("`wharf compact` names a log that stays", [&] { remove_log_of(*old_, file); });
+  // The disk may have room for the whole reserve only once the replaced file is closed.
+  sources_.clear();
+  old_.reset();
+  file.errors().attempt("checkpoint.reserve", [&] {
+    if (size < full_size && full_size - size <= file.disk_room()) file.allocate(size, full_size - size);
+  });
 }
 
 std::optional<File> RestoreTarget::claim() const {

@@ -464,6 +464,19 @@ TEST_F(SmallDiskThatIsFull, GetsThatRoomFromARestoredFile) {
   });
 }
 
+TEST_F(SmallDiskThatIsFull, GetsItEvenFromOneThatHadNoRoomBesideTheFileThatItReplaced) {
+  on_full_disk([&] {
+    fs::remove(dir_.file("other"));
+    Database database = open();
+    backup(database, dir_.file("backup"), {.pace = full_speed});
+    database.close();
+    write_file(dir_.file("ballast"), std::string(1 << 20, 'x'));
+    restore({dir_.file("backup")}, path_, {.replace = true});
+    fill_disk();
+    expect_compaction();
+  });
+}
+
 TEST_F(SmallDiskThatIsFull, TakesAnEraseFromEachSessionThoughItFillsAgainBetweenThem) {
   const auto body = [&] {
     for (uint64_t row = 0; row < 10; ++row) {
