@@ -52,6 +52,33 @@ const keysIn = ({ db, table }) => db.read((snapshot) => texts(snapshot.keys(tabl
 const wrong = 42;
 
 testOnDatabase(
+  'Buffers of every size stay whole, whatever is done to their neighbours',
+  async ({ db, table }) => {
+    const sizes = Array.from({ length: 2100 }, (_, size) => size);
+    const keyOf = (/** @type {number} */ size) => String(size).padStart(4);
+    const valueOf = (/** @type {number} */ size) => Buffer.alloc(size, keyOf(size));
+    await db.batch(sizes.map((size) => ({ type: 'put', table, key: keyOf(size), value: valueOf(size) })));
+    const values = sizes.map((size) => {
+      db.get(table, keyOf(size))?.fill(0);
+      return db.get(table, keyOf(size));
+    });
+    const rows = db.read((snapshot) => [...snapshot.scan(table)]);
+    const memory = /** @type {ArrayBuffer} */ (rows[8][1].buffer);
+    try {
+      structuredClone(memory, { transfer: [memory] });
+    } catch (error) {
+      assert.equal(/** @type {Error} */ (error).name, 'DataCloneError'); // Node 20 copies it instead
+    }
+    assert.deepEqual(values, sizes.map(valueOf));
+    assert.deepEqual(
+      rows,
+      sizes.map((size) => [Buffer.from(keyOf(size)), valueOf(size)]),
+    );
+    assert.ok(rows.flat().every((bytes) => bytes.byteOffset % 8 === 0));
+  },
+);
+
+testOnDatabase(
   'rows of any bytes come back in order, by range, prefix and direction',
   async ({ db, table }) => {
     const keys = ['', 'a', 'a\0', 'ab', 'b', 'é'];

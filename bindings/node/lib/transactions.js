@@ -2,6 +2,7 @@
 'use strict';
 
 const { failure, native } = require('./connection');
+const { pool } = require('./pool');
 const { boundsOf, limitOf } = require('./ranges');
 
 // The native half of a snapshot or a transaction.
@@ -54,7 +55,8 @@ class Snapshot {
   }
 
   get(table, key) {
-    return this.#view.call(native.get, table, key);
+    const { connection, number } = this.#view;
+    return pool.value(native.get(connection.handle, number, table, key, pool.bytes, pool.used));
   }
 
   scan(table, options = {}) {
@@ -97,9 +99,9 @@ class Snapshot {
     const cursor = view.call(native.openCursor, table, ...bounds);
     try {
       for (let count = 0; count < limit; ++count) {
-        const row = view.call(count === 0 ? start : step, cursor, wantsValue);
+        const row = view.call(count === 0 ? start : step, cursor, wantsValue, pool.bytes, pool.used);
         if (row === undefined) return;
-        yield row;
+        yield wantsValue ? pool.row(row) : pool.value(row);
       }
     } finally {
       view.release(native.closeCursor, cursor);
