@@ -9,7 +9,6 @@ add_library(wharf_lmdb SHARED ${sources})
 embed_engine(wharf_lmdb)
 target_link_libraries(wharf_lmdb PRIVATE ${CMAKE_DL_LIBS})
 target_include_directories(wharf_lmdb SYSTEM PUBLIC ${lmdb_include_directory})
-target_include_directories(wharf_lmdb PRIVATE ${PROJECT_SOURCE_DIR}/src)
 target_compile_definitions(wharf_lmdb PRIVATE WHARF_VERSION="${PROJECT_VERSION}")
 # Programs built on Debian ask for liblmdb.so.0, and those built on Red Hat for liblmdb.so.0.0.0. This makes both names.
 set_target_properties(wharf_lmdb PROPERTIES OUTPUT_NAME lmdb SOVERSION 0 VERSION 0.0.0 CXX_VISIBILITY_PRESET hidden

@@ -12,7 +12,7 @@ void abandon(MDB_txn& txn, const char* cause) {
 }
 
 void end_writers_of_this_thread() {
-  TrackedTransactions& own = tracked().transactions.own();
+  TrackedTransactions& own = tracked().transactions[own_shard()];
   const std::lock_guard lock(own.mutex);
   for (MDB_txn* txn : own.all) {
     Family& family = txn->family;
@@ -49,7 +49,7 @@ void track(MDB_env& env) {
 
 void track(MDB_txn& txn) {
   if (!txn.read_only) watch_this_thread();
-  TrackedTransactions& own = tracked().transactions.own();
+  TrackedTransactions& own = tracked().transactions[own_shard()];
   const std::lock_guard lock(own.mutex);
   own.all.insert(&txn);
   txn.family.tracked_in = &own;
@@ -71,10 +71,10 @@ void untrack(MDB_env& env) {
     for (MDB_txn* member = txn; member != nullptr; member = member->child) member->opened_handles.clear();
     return true;
   };
-  tracked().transactions.for_each([&](TrackedTransactions& some) {
+  for (TrackedTransactions& some : tracked().transactions) {
     const std::lock_guard some_lock(some.mutex);
     std::erase_if(some.all, ends);
-  });
+  }
 }
 
 }  // namespace wharf::lmdb

@@ -1,26 +1,29 @@
 #include "lmdb/at_exit.h"
 
+#include <pthread.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <cstdio>
 #include <cstdlib>
+#include <thread>
 
 #include "lmdb/tracked.h"
-#include "platform/process.h"
 
 namespace wharf::lmdb {
 namespace {
 
-platform::PerThread<std::atomic<uint32_t>> callers;  // threads that are inside a call
+using namespace std::chrono_literals;
+
+ShardCounts callers;  // threads that are inside a call
 thread_local uint32_t call_depth = 0;
 
 std::atomic<bool> is_exiting;
 pid_t owning_process = getpid();  // not a child of vfork or _Fork, which ran no fork handler
 
 void forget_other_threads_calls() {
-  callers.for_each([](std::atomic<uint32_t>& count) { count = 0; });
-  callers.own() = call_depth != 0 ? 1 : 0;
+  for (ShardCount& count : callers) count.store(0);
+  callers[own_shard()].store(call_depth != 0 ? 1 : 0);
   is_exiting = false;
   owning_process = getpid();
 }
@@ -29,19 +32,16 @@ void forget_other_threads_calls() {
 
 bool try_stop_other_threads() {
   is_exiting = true;
-  const platform::Nanos until = platform::now() + platform::second;
-  for (;;) {
-    uint32_t inside = 0;
-    callers.for_each([&](const std::atomic<uint32_t>& count) { inside += count; });
-    if (inside == 0) return true;
-    if (platform::now() > until) return false;
-    platform::sleep_for(platform::millisecond);
+  for (int naps = 0; naps < 1000; ++naps) {
+    if (std::ranges::all_of(callers, [](const ShardCount& count) { return count == 0; })) return true;
+    std::this_thread::sleep_for(1ms);
   }
+  return false;
 }
 
 // It frees none of the memory that rows were returned in, since other threads may still be reading that.
 void close_environments(int /*status*/, void* /*argument*/) {
-  const platform::Uncancellable uncancellable;
+  pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, nullptr);
   if (call_depth != 0 || getpid() != owning_process) return;
   if (const std::lock_guard lock(tracked().mutex); tracked().environments.empty()) return;
   ++call_depth;  // so that this thread is never stopped
@@ -71,16 +71,18 @@ void close_environments(int /*status*/, void* /*argument*/) {
 }  // namespace
 
 InCall::InCall() noexcept {
+  pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &cancel_state_);
   if (call_depth++ != 0) return;
-  ++callers.own();
+  ++callers[own_shard()];
   if (!is_exiting) return;
-  --callers.own();
-  for (;;) platform::sleep_for(platform::second);
+  --callers[own_shard()];
+  for (;;) pause();
 }
 
 InCall::~InCall() {
-  if (call_depth == 1) --callers.own();
+  if (call_depth == 1) --callers[own_shard()];
   --call_depth;
+  pthread_setcancelstate(cancel_state_, nullptr);
 }
 
 }  // namespace wharf::lmdb

@@ -8,13 +8,16 @@
 
 namespace wharf::lmdb {
 
-// Marks the calling thread as inside a call of the program's. They nest.
+// Marks the calling thread as inside a call of the program's, where pthread_cancel cannot end it. They nest.
 class InCall {
  public:
   InCall() noexcept;
   InCall(const InCall&) = delete;
   InCall& operator=(const InCall&) = delete;
   ~InCall();
+
+ private:
+  int cancel_state_ = 0;
 };
 
 }  // namespace wharf::lmdb

@@ -2,7 +2,6 @@
 // compact.
 #include <csignal>
 
-#include "api/state.h"
 #include "lmdb/environment.h"
 
 using namespace wharf;
@@ -19,11 +18,14 @@ void lower_high_water_mark(Transaction& copy) {
   total_space_note.write(copy, *total);
 }
 
-void load_new_file(Snapshot snapshot, const Location& file) {
+Options options_of_copy() {
   Options options{.timeout = std::chrono::nanoseconds::max()};
   options.allow_network_file_system = true;  // nobody shares the new file
   options.use_socket = false;
-  Database target = Database::State::open(file, options);
+  return options;
+}
+
+void load_and_close(Database target, Snapshot snapshot) {
   for (const std::string& name : snapshot.table_names()) {
     BulkLoader loader = target.bulk_load(target.table(name));
     for (const auto [key, value] : snapshot.scan(*snapshot.find_table(name))) loader.append(key, value);
@@ -36,9 +38,9 @@ void load_new_file(Snapshot snapshot, const Location& file) {
   target.close();
 }
 
-void copy_to_new_file(MDB_env& env, const Location& file, unsigned flags) {
+Snapshot snapshot_to_copy(MDB_env& env, unsigned flags) {
   if ((flags & ~unsigned{MDB_CP_COMPACT}) != 0) refuse(EINVAL, "a flag is unknown");
-  load_new_file(env.opened().snapshot(), file);
+  return env.opened().snapshot();
 }
 
 // As try_write_all, but a pipe with no reader only gives EPIPE. A signal that was pending before stays so.
@@ -57,7 +59,7 @@ bool try_write_without_signal(int descriptor, Bytes bytes) {
 }
 
 // LMDB holds back SIGPIPE only for a compacting copy. The descriptor may have O_DIRECT.
-void send(const platform::File& copy, int descriptor, unsigned flags) {
+void send(const TemporaryFiles& copy, int descriptor, unsigned flags) {
   struct alignas(4096) Buffer : std::array<char, 1 << 20> {};
   const auto buffer = std::make_unique<Buffer>();
   const auto try_write = (flags & MDB_CP_COMPACT) != 0 ? try_write_without_signal : try_write_all;
@@ -75,7 +77,7 @@ int mdb_env_copy2(MDB_env* env, const char* path, unsigned flags) {
     const fs::path file = data_file_of(path, env->flags);
     if (fs::exists(fs::symlink_status(file))) refuse(EEXIST, file.c_str());
     const ScratchFolder scratch(file.parent_path());
-    copy_to_new_file(*env, scratch.file().string(), flags);
+    load_and_close(Database::open(scratch.file(), options_of_copy()), snapshot_to_copy(*env, flags));
     fs::permissions(scratch.file(), fs::status(scratch.file()).permissions() &
                                         (fs::perms{env->files->permissions()} | fs::perms::owner_all));
     if (!try_publish(AT_FDCWD, scratch.file().c_str(), file.c_str())) refuse(errno, file.c_str());
@@ -88,11 +90,9 @@ int mdb_env_copyfd2(MDB_env* env, mdb_filehandle_t fd, unsigned flags) {
   return guarded([&] {
     required(env).opened();
     ScratchFolder scratch(temporary_folder_or(env->files->folder()));
-    const Location copy = scratch.hide();
-    copy_to_new_file(*env, copy, flags);
-    const std::optional<platform::File> input = platform::File::open(copy.path, platform::Access::read);
-    if (!input) refuse(EIO, "cannot read the copy back");
-    send(*input, fd, flags);
+    const TemporaryFiles copy = scratch.hide(options_of_copy());
+    load_and_close(copy.open(), snapshot_to_copy(*env, flags));
+    send(copy, fd, flags);
   });
 }
 

@@ -7,8 +7,8 @@
 #include "lmdb/files.h"
 #include "lmdb/real_lmdb.h"
 #include "lmdb/scratch.h"
+#include "lmdb/shards.h"
 #include "lmdb/space.h"
-#include "platform/per_thread.h"
 
 namespace wharf::lmdb {
 
@@ -70,7 +70,7 @@ struct MDB_env : wharf::lmdb::OwnHandle {
 
   // Read transactions that are not reset. A thread counts one apart, so that threads share no cache line.
   std::atomic<size_t> readers = 0;
-  wharf::platform::PerThread<std::atomic<size_t>> first_readers;
+  wharf::lmdb::ShardCounts first_readers{};
 
   std::mutex handles_mutex;  // also for the move to scratch files, and for Files::descriptor
   std::vector<wharf::lmdb::Handle> handles;

@@ -1,5 +1,6 @@
 #include "lmdb/errors.h"
 
+#include <pthread.h>
 #include <syslog.h>
 #include <unistd.h>
 
@@ -92,7 +93,7 @@ void refuse(int code, const char* detail) {
 
 // By _exit, so that none of the program's own tidying runs either.
 void stop_program(int status, const std::string& cause) {
-  const platform::Uncancellable uncancellable;
+  pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, nullptr);
   const std::string message = "Wharf's drop-in for LMDB stops this program: " + cause;
   std::fprintf(stderr, "%s\n", message.c_str());
   syslog(LOG_ERR, "%s", message.c_str());  // a daemon may have no standard error

@@ -10,7 +10,6 @@
 #include <type_traits>
 
 #include "lmdb/at_exit.h"
-#include "platform/linux/uncancellable.h"
 
 namespace wharf::lmdb {
 
@@ -27,7 +26,6 @@ int code_of_current_exception() noexcept;
 // `call` returns nothing, or a code such as MDB_NOTFOUND that is too common to throw.
 template <class Call>
 int guarded(const Call& call) noexcept {
-  const platform::Uncancellable uncancellable;
   const InCall in_call;
   try {
     if constexpr (std::is_void_v<std::invoke_result_t<Call>>) {

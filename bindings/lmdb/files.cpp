@@ -7,7 +7,7 @@
 #include <tuple>
 
 #include "lmdb/engine_options.h"
-#include "ops/loose_blocks.h"
+#include "wharf/files.h"
 
 namespace wharf::lmdb {
 namespace {
@@ -32,12 +32,6 @@ bool is_wharfs(const std::string& start) {
 bool is_lmdbs(const std::string& start) {
   return !is_wharfs(start) &&
          (start.find("\xDE\xC0\xEF\xBE") != Bytes::npos || start.find("\xBE\xEF\xC0\xDE") != Bytes::npos);
-}
-
-// As `wharf salvage` tells a database that has lost its header.
-bool holds_wharfs_pages(const fs::path& path) {
-  const std::optional<platform::File> file = platform::File::open(path.string(), platform::Access::read);
-  return file && ops::find_page_bytes(*file);
 }
 
 fs::path behind_links(fs::path path) {
@@ -91,8 +85,7 @@ Database Files::open_database() {
     return database;
   } catch (const Error& error) {
     if (!is_wharfs(start) && !is_lmdbs(start) && error.code() == Errc::incompatible) {
-      if (!has_entry(real_name_ + "-commits") && !has_entry(real_name_ + "-wal") &&
-          !holds_wharfs_pages(data_path_))
+      if (!has_entry(real_name_ + "-commits") && !has_entry(real_name_ + "-wal") && !holds_pages(data_path_))
         refuse(MDB_INVALID, error.what());
       refuse(MDB_CORRUPTED,
              data_path_.string() + " has lost its header; run `wharf salvage`, or restore a backup");

@@ -13,7 +13,7 @@
 #include <deque>
 #include <tuple>
 
-#include "platform/process.h"
+#include "wharf/diagnostics.h"
 
 namespace wharf::lmdb {
 namespace {
@@ -78,7 +78,7 @@ bool is_in_memory(const Descriptor& file) {
 std::atomic<size_t> stranded_in_process = 0;
 
 size_t stranded_bytes_max() {
-  return platform::memory_limit() / 4;
+  return memory_limit() / 4;
 }
 
 // Sets errno if it returns false.

@@ -5,7 +5,6 @@
 #include <cstring>
 
 #include "common/lmdb_layout.h"
-#include "txn/commit_count.h"
 
 namespace wharf::lmdb {
 
@@ -31,8 +30,6 @@ struct Note {
 inline constexpr Note<uint64_t> commit_count_note{commit_count_key};
 inline constexpr Note<int64_t> commit_time_note{"time"};    // of the last, in nanoseconds since 1970
 inline constexpr Note<uint64_t> map_size_note{"map size"};  // the largest that a writer has had
-
-static_assert(notes_table_name == txn::commit_count_table && commit_count_key == txn::commit_count_key);
 
 // Whether there is no named database, and no row in the unnamed one.
 inline bool holds_nothing(Snapshot& snapshot) {

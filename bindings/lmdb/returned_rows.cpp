@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "platform/process.h"
-
 namespace wharf::lmdb {
 namespace {
 
@@ -45,7 +43,7 @@ void ReturnedRows::insert(Slot slot) {
 
 // One in a file stays shared after a fork, and comes to name copies that the child lacks.
 bool ReturnedRows::is_parents_table() const {
-  return table_ && table_.get_deleter().mapped && made_in_fork_ != platform::fork_count();
+  return table_ && table_.get_deleter().mapped && made_in_fork_ != fork_depth;
 }
 
 // A table that cannot grow keeps what it has. Replacing rows would leave a repeated scan with no hits at all.
@@ -59,7 +57,7 @@ bool ReturnedRows::make_room() {
   cannot_grow_ = !other;
   if (cannot_grow_) return false;
   table_.swap(other);
-  made_in_fork_ = platform::fork_count();
+  made_in_fork_ = fork_depth;
   const std::span<Slot> old = std::exchange(slots_, {reinterpret_cast<Slot*>(table_.get()), count});
   for (const Slot& slot : old) {
     if (slot.header != nullptr) insert(slot);

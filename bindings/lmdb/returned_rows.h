@@ -4,10 +4,15 @@
 // copies outgrow the heap, a read transaction remembers where they are, and returns the same copy again.
 #pragma once
 
+#include <atomic>
+
 #include "lmdb/lasting_memory.h"
 #include "wharf/wharf.h"
 
 namespace wharf::lmdb {
+
+// One more in a forked child than in its parent, once any transaction has begun.
+inline std::atomic<uint64_t> fork_depth = 0;
 
 class ReturnedRows {
  public:

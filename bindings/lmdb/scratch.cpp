@@ -5,8 +5,6 @@
 
 #include <cstdlib>
 
-#include "lmdb/engine_options.h"
-
 namespace wharf::lmdb {
 namespace {
 
@@ -48,19 +46,17 @@ ScratchFolder::ScratchFolder(const fs::path& parent) : path_((parent / prefix).s
   mark();
 }
 
-Location ScratchFolder::hide() {
+TemporaryFiles ScratchFolder::hide(const Options& options) {
   is_shared_ = true;
-  Location location(file().string());
   fs::remove(fs::path(path_) / locked_mark);
-  if (const std::optional<platform::Path> hidden =
-          platform::hide_new_database(location.path, engine_options().use_socket)) {
-    location.path = *hidden;
+  TemporaryFiles files(file(), options);
+  if (files.have_names()) {
+    mark();
+  } else {
     is_removed_ = true;
     lock_ = {};
-  } else {
-    mark();
   }
-  return location;
+  return files;
 }
 
 void ScratchFolder::mark() const {

@@ -2,8 +2,8 @@
 
 #include <filesystem>
 
-#include "files/location.h"
 #include "lmdb/descriptor.h"
+#include "wharf/files.h"
 
 namespace wharf::lmdb {
 
@@ -22,7 +22,7 @@ class ScratchFolder {
   std::filesystem::path file() const { return path_ + "/data.mdb"; }
   // In place of `file`, for a database that needs no name. If it can, it removes the folder at once, so that not even
   // a killed program leaves any row. Otherwise that is left to the last forked process to close the database.
-  Location hide();
+  TemporaryFiles hide(const Options& options);
 
  private:
   void mark() const;

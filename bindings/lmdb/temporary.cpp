@@ -1,6 +1,5 @@
 #include "lmdb/temporary.h"
 
-#include "api/state.h"
 #include "lmdb/engine_options.h"
 #include "lmdb/prepare.h"
 
@@ -19,25 +18,16 @@ bool is_temporary(MDB_env& env) {
   return is_as_new(snapshot);
 }
 
-// The engine keeps the log of a deleted file, which may have been moved to another disk. This one holds no row.
-// A new database may want these names, so they go under the lock that files/log_file.h asks of a remover.
-void remove_side_files(const Database& database) {
-  unrecorded("the database is gone", [&] {
-    const FileSet& files = Database::State::engine_behind(database).pager().files();
-    const platform::File& log = files.side().log();
-    if (!log.try_lock(0, 2, platform::LockKind::exclusive)) return;
-    unrecorded("the database is gone", [&] {
-      if (log.has_its_name()) SideFiles::remove(files.path(), files.side().log_suffix());
-    });
-    log.unlock(0, 2);
-  });
+// The deleted file holds no row, so a log that has to stay costs only its room.
+void try_remove_side_files(Database& database) {
+  guarded([&] { remove_side_files(database); });
 }
 
 void move_to_scratch(MDB_env& env) {
-  const Location location = env.scratch_folder.emplace(temporary_folder_or(env.files->folder())).hide();
-  Database& database = env.scratch_database.emplace(Database::State::open(location, engine_options()));
+  ScratchFolder& folder = env.scratch_folder.emplace(temporary_folder_or(env.files->folder()));
+  Database& database = env.scratch_database.emplace(folder.hide(engine_options()).open());
   prepare(database.begin_exclusive(), env.map_bytes);
-  remove_side_files(*env.database.exchange(&database));
+  try_remove_side_files(*env.database.exchange(&database));
 }
 
 }  // namespace
@@ -56,7 +46,7 @@ void move_if_temporary(MDB_env& env) {
 }
 
 void discard_if_temporary(MDB_env& env) {
-  if (env.is_unused && is_temporary(env)) remove_side_files(env.opened());
+  if (env.is_unused && is_temporary(env)) try_remove_side_files(env.opened());
 }
 
 // It began with no rows, so all that it sees is what it wrote.

@@ -14,14 +14,14 @@ void before_fork() {
       if (env->is_unused && env->files->is_deleted()) move_if_temporary(*env);
     });
   }
-  all.transactions.for_each([](TrackedTransactions& some) { some.mutex.lock(); });
+  for (TrackedTransactions& some : all.transactions) some.mutex.lock();
   all.for_each_transaction([](MDB_txn* txn) { txn->family.mutex->lock(); });
   for (MDB_env* env : all.environments) env->handles_mutex.lock();
 }
 
 void unlock_the_rest() {
   for (MDB_env* env : tracked().environments) env->handles_mutex.unlock();
-  tracked().transactions.for_each([](TrackedTransactions& some) { some.mutex.unlock(); });
+  for (TrackedTransactions& some : tracked().transactions) some.mutex.unlock();
   tracked().mutex.unlock();
 }
 
@@ -41,7 +41,7 @@ void in_child() {
     txn->family.returned.stop_sharing();
     return true;
   };
-  tracked().transactions.for_each([&](TrackedTransactions& some) { std::erase_if(some.all, stays_behind); });
+  for (TrackedTransactions& some : tracked().transactions) std::erase_if(some.all, stays_behind);
   unlock_the_rest();
 }
 

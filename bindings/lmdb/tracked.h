@@ -8,12 +8,11 @@
 #include <set>
 
 #include "lmdb/transaction.h"
-#include "platform/per_thread.h"
 
 namespace wharf::lmdb {
 
 // Those that some threads began.
-struct TrackedTransactions {
+struct alignas(shard_alignment) TrackedTransactions {
   std::mutex mutex;
   std::set<MDB_txn*> all;
 };
@@ -21,12 +20,12 @@ struct TrackedTransactions {
 // Its mutex comes before those of its transactions' lists, they before a transaction's, and that before an environment's.
 struct Tracked {
   void for_each_transaction(const auto& visit) {
-    transactions.for_each([&](TrackedTransactions& some) { std::ranges::for_each(some.all, visit); });
+    for (const TrackedTransactions& some : transactions) std::ranges::for_each(some.all, visit);
   }
 
   std::mutex mutex;
   std::set<MDB_env*> environments;
-  platform::PerThread<TrackedTransactions> transactions;
+  std::array<TrackedTransactions, shard_count> transactions;
 };
 
 Tracked& tracked();

@@ -44,7 +44,7 @@ void start_reading(MDB_txn& txn) {
   Snapshot snapshot = take_snapshot(txn.env);
   txn.env.check_map(snapshot);
   read_from(txn.family, std::move(snapshot));
-  std::atomic<size_t>& first = txn.env.first_readers.own();
+  std::atomic<size_t>& first = txn.env.first_readers[own_shard()];
   txn.family.counted_in = first == 0 ? &first : &txn.env.readers;
   ++*txn.family.counted_in;
 }

@@ -22,9 +22,6 @@ inline Bytes key_from_lmdb(const MDB_val* key) {
   return from_lmdb(key);
 }
 
-// One more in a forked child than in its parent, once any transaction has begun.
-inline std::atomic<uint64_t> fork_depth = 0;
-
 struct TrackedTransactions;
 
 // What a transaction shares with those nested in it.

@@ -125,6 +125,10 @@ struct Diagnosis {
 // Names a handle as errors and `wharf stat` do: "billing 4.2" python3[1] on 4f1c09a2. Its texts are not escaped.
 [[nodiscard]] WHARF_API std::string describe(const HandleInfo& handle);
 
+// The bytes of memory that this process may use: the machine's, or the lowest limit of its control groups. It is for sizing
+// caches, and reads several of the kernel's files at each call.
+[[nodiscard]] WHARF_API uint64_t memory_limit();
+
 struct TableSize {
   std::string name;
   uint64_t rows = 0;

@@ -18,7 +18,7 @@ list(FILTER command_sources EXCLUDE REGEX "/(test_[^/]*|terminal.cpp)$")
 add_executable(wharf-command ${command_sources})
 set_target_properties(wharf-command PROPERTIES OUTPUT_NAME wharf)
 target_compile_definitions(wharf-command PRIVATE WHARF_VERSION="${PROJECT_VERSION}")
-target_link_libraries(wharf-command PRIVATE wharf wharf_records_objects wharf_terminal SQLite::SQLite3 CLI11::CLI11)
+target_link_libraries(wharf-command PRIVATE wharf::wharf wharf_terminal SQLite::SQLite3 CLI11::CLI11)
 
 # For `import` and `export`.
 target_sources(wharf-command PRIVATE ${PROJECT_SOURCE_DIR}/bindings/sqlite/stored_file.cpp)

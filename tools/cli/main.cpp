@@ -2,12 +2,11 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include "api/state.h"
 #include "commands.h"
 #include "common/environment.h"
 #include "common/label.h"
 #include "formats/bytes.h"
-#include "platform/output.h"
+#include "wharf/files.h"
 
 namespace wharf::cli {
 namespace {
@@ -131,13 +130,9 @@ Options Program::options(Use use) const {
           .label = label_from_environment()};
 }
 
-static Location locate(const std::string& path) {
-  return Location::judged(platform::resolve_source(path));
-}
-
 Database Program::open(Use use) const {
   opened_to_write_ |= !options(use).read_only;
-  opened_.push_back(Database::State::open(locate(path_), options(use)));
+  opened_.push_back(open_by_trusted_links(path_, options(use)));
   if (opened_.size() == 1) opened_file_ = file_at_path();
   return opened_.back();
 }

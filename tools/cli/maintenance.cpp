@@ -3,12 +3,10 @@
 
 #include <cstring>
 
-#include "api/state.h"
 #include "commands.h"
-#include "files/pending_file.h"
 #include "formats/bytes.h"
 #include "formats/dump.h"
-#include "platform/output.h"
+#include "wharf/files.h"
 
 namespace wharf::cli {
 namespace {
@@ -40,11 +38,11 @@ bool is_stream(const std::string& name) {
 }
 
 // Output, which is of a `database`, is appended, since /dev/stdout may stand for a file that already holds something.
-Stream open_stream(const std::string& name, const platform::File* database = nullptr) {
+Stream open_stream(const std::string& name, Database* database = nullptr) {
   std::FILE* const standard = database != nullptr ? stdout : stdin;
   std::FILE* file = name == "-"           ? standard
-                    : database != nullptr ? fdopen(platform::open_output_stream(name, *database), "ab")
-                                          : fdopen(platform::open_input_stream(name), "rb");
+                    : database != nullptr ? fdopen(open_output_stream(name, *database), "ab")
+                                          : fdopen(open_input_stream(name), "rb");
   if (file == nullptr) throw Error(Errc::io, fmt::format("{}: cannot open: {}", name, std::strerror(errno)));
   Stream stream(file, [standard](std::FILE* open) { return open == standard ? 0 : std::fclose(open); });
   if (isatty(fileno(file)) != 0) reject("a backup is binary data; use a file or a pipe, not the terminal");
@@ -89,8 +87,7 @@ Exit back_up(const Program& program, const Arguments& given, ProgressBar& bar) {
   }
   if (given.file != "-") program.check_output(given.file);
   Database database = program.open(Use::read);
-  const platform::File& main = Database::State::engine_behind(database).pager().files().main();
-  const Stream stream = is_stream(given.file) ? open_stream(given.file, &main) : nullptr;
+  const Stream stream = is_stream(given.file) ? open_stream(given.file, &database) : nullptr;
   const WriteBytes write = [&](Bytes bytes) { write_to(stream.get(), given.file, bytes); };
   const BackupInfo info =
       stream ? backup(database, write, options) : backup(database, fs::path(given.file), options);
@@ -171,35 +168,28 @@ Exit salvage_to(const Program& program, const Arguments& given, ProgressBar& bar
 }
 
 // Another log may hold commits, so only the user can say that it may go.
-void mention_files_with_old_rows(const std::string& database, const std::string& own_log) {
-  const platform::Path path = platform::resolve_path(database);
-  for (const platform::Path& other : platform::neighbours_of(path)) {
-    const auto is_called = [&](const char* ending) {
-      return other.name().starts_with(concat(path.name(), ending));
-    };
-    const auto mention = [&](const char* what, const char* unless) {
-      fmt::print(stderr, "wharf: {}: {}, and may hold erased rows; delete it unless {}\n",
-                 without_controls(other.text()), what, unless);
-    };
-    std::error_code unknown;
-    if (other.name() == own_log || fs::is_empty(other.text(), unknown)) continue;
-    if (PendingFile::is_unfinished(other, path)) mention("is an unfinished copy", "it is being written");
-    if (std::ranges::any_of(std::array{"-commits", "-wal-aside-", "-log-aside-", "-shm-aside-"}, is_called))
-      mention("was left by another database or session", "its main file needs it");
+void mention_leftovers(Database& database) try {
+  for (const auto& [path, kind] : find_leftovers(database)) {
+    const bool is_copy = kind == Leftover::Kind::unfinished_copy;
+    fmt::print(stderr, "wharf: {}: {}, and may hold erased rows; delete it unless {}\n",
+               without_controls(path.string()),
+               is_copy ? "is an unfinished copy" : "was left by another database or session",
+               is_copy ? "it is being written" : "its main file needs it");
   }
+} catch (const Error& error) {
+  fmt::print(stderr, "wharf: cannot look for other files that hold erased rows: {}\n",
+             without_controls(error.what()));
 }
 
 Exit compact_file(const Program& program, const Arguments& given, ProgressBar& bar) {
   Database database = program.open(Use::change);
-  const std::string own_log(
-      Database::State::engine_behind(database).pager().files().side().log().path().name());
   const CompactReport report = compact(
       database, {duration_of(given.wait_seconds), !given.keep_length, {given.move_rate, bar.callback()}});
   bar.wipe();
   const auto size = [](uint64_t bytes) { return size_text(static_cast<double>(bytes)); };
   print("moved {} pages and gave back {}; the file's length was {} and is {}\n", report.moved_pages,
         size(report.released_bytes), size(report.file_bytes_before), size(report.file_bytes_after));
-  unrecorded("it is only advice", [&] { mention_files_with_old_rows(program.path(), own_log); });
+  mention_leftovers(database);
   return success;
 }
 

@@ -1,29 +1,29 @@
 // `import` and `export`: between a SQLite file and the table in which the extension keeps one.
 #include <sqlite3.h>
 
-#include "api/state.h"
 #include "commands.h"
-#include "files/pending_file.h"
-#include "platform/output.h"
 #include "sqlite/stored_file.h"
+#include "wharf/files.h"
 
 namespace wharf::cli {
 namespace {
 
-using platform::Access;
-using platform::File;
+namespace fs = std::filesystem;
 using sqlite::StoredFile;
 
 constexpr size_t piece_bytes = 1 << 20;
 constexpr int busy_timeout_ms = 10'000;
+
+[[noreturn]] void fail(Errc code, const std::string& file, std::string_view message) {
+  throw Error(code, fmt::format("{}: {}", file, message));
+}
 
 class Connection {
  public:
   // It may have to write, to finish what a crash left.
   Connection(const std::string& path, const char* vfs) : path_(path) {
     sqlite3* opened = nullptr;
-    const int code =
-        sqlite3_open_v2(std::filesystem::absolute(path).c_str(), &opened, SQLITE_OPEN_READWRITE, vfs);
+    const int code = sqlite3_open_v2(fs::absolute(path).c_str(), &opened, SQLITE_OPEN_READWRITE, vfs);
     connection_.reset(opened);
     check(code);
     sqlite3_busy_timeout(opened, busy_timeout_ms);
@@ -38,9 +38,17 @@ class Connection {
     return value;
   }
 
+  // Returns the size of the file that it then sees.
+  uint64_t begin_reading() const {
+    run("begin");
+    const uint64_t pages = run("pragma page_count");
+    if (pages == 0) fail(Errc::invalid_argument, path_, "is empty, so there is nothing to import");
+    return pages * run("pragma page_size");
+  }
+
   bool has_commits_in_log() const {
     const char* const log = sqlite3_filename_wal(sqlite3_db_filename(connection_.get(), "main"));
-    return std::filesystem::exists(log) && std::filesystem::file_size(log) != 0;
+    return fs::exists(log) && fs::file_size(log) != 0;
   }
 
   void copy_from(const Connection& source) const {
@@ -70,7 +78,7 @@ class Connection {
     if (code == SQLITE_NOTADB)
       fail(Errc::incompatible, path_, "is not a SQLite file; `wharf load` reads CSV, JSON and dumps");
     const Errc cause = code == SQLITE_BUSY ? Errc::busy : code == SQLITE_CORRUPT ? Errc::corrupt : Errc::io;
-    fail(cause, path_, "SQLite says \"", sqlite3_errstr(code), "\"; nothing was imported");
+    fail(cause, path_, fmt::format("SQLite says \"{}\"; nothing was imported", sqlite3_errstr(code)));
   }
 
   std::string path_;
@@ -78,41 +86,31 @@ class Connection {
 };
 
 // A first opener makes a database of an empty file, and keeps its rights.
-void create_with_rights_of(const File& source, const platform::Path& target) {
-  if (File::open(target, Access::read)) return;
-  PendingFile empty(target, &source);
-  std::filesystem::permissions(std::string(empty.file().path()), std::filesystem::perms::owner_write,
-                               std::filesystem::perm_options::add | std::filesystem::perm_options::nofollow);
-  empty.publish([&] {
-    if (File::open(target, Access::read)) fail(Errc::busy, target, "was created meanwhile; try again");
-    return std::nullopt;
-  });
+void create_for_import(const std::string& target, const std::string& source) {
+  ExportFile empty(target, source);
+  Connection(source, nullptr).begin_reading();  // so that a wrong source leaves no database
+  if (fs::exists(target)) return;
+  fs::permissions(empty.temporary_path(), fs::perms::owner_write,
+                  fs::perm_options::add | fs::perm_options::nofollow);
+  empty.publish();
 }
 
 // While its log is empty, a reader keeps SQLite's main file from changing. Otherwise only a copy has all the pages.
 Exit import_file(const Program& program, const std::string& name) {
-  // Closing this would drop the connection's locks, so it outlives that.
-  const std::optional<File> file =
-      std::filesystem::exists(name) ? File::open(platform::resolve_input(name), Access::read) : std::nullopt;
-  if (!file)
+  if (!fs::exists(name))
     fail(Errc::not_found, name,
          "there is no such file; name the Wharf database first, and then the SQLite file");
+  create_for_import(program.path(), name);
   Connection source(name, nullptr);
-  source.run("begin");
-  const uint64_t pages = source.run("pragma page_count");
-  const uint64_t size = pages * source.run("pragma page_size");
-  if (size == 0) fail(Errc::invalid_argument, name, "is empty, so there is nothing to import");
-
-  const platform::Path target = platform::resolve_output(program.path());
-  create_with_rights_of(*file, target);
+  const uint64_t size = source.begin_reading();
   Database database = program.open(Program::Use::create);
   const Table table = database.table(sqlite::table_name);
   if (database.snapshot().scan(table).first())
     fail(Errc::invalid_argument, program.path(), "holds a SQL database already; import to a new name");
 
-  std::optional<PendingFile> scratch;
+  std::optional<ExportFile> scratch;
   if (source.has_commits_in_log()) {
-    Connection copy(scratch.emplace(target, std::span<const File* const>()).file().path(), "unix-none");
+    Connection copy(scratch.emplace(program.path()).temporary_path(), "unix-none");
     copy.copy_from(source);
     source = std::move(copy);
   }
@@ -127,9 +125,10 @@ Exit import_file(const Program& program, const std::string& name) {
 }
 
 // SQLite would apply a journal or log of that name to the new file.
-void check_is_free(const platform::Path& target) {
+void check_is_free(const std::string& name) {
+  const std::string target = fs::weakly_canonical(name);
   for (const char* suffix : {"", "-journal", "-wal"}) {
-    if (File::open(target + suffix, Access::read))
+    if (fs::exists(target + suffix))
       fail(Errc::invalid_argument, target + suffix, "exists already; export to a new name");
   }
 }
@@ -142,18 +141,18 @@ Exit export_file(const Program& program, const std::string& name) {
   if (stored.size() == 0)
     fail(Errc::not_found, program.path(), "holds no SQL database; `wharf dump` writes out other tables");
 
-  const platform::Path target = platform::resolve_output(name);
-  check_is_free(target);
-  PendingFile pending(target, &Database::State::engine_behind(database).pager().files().main());
+  check_is_free(name);
+  ExportFile output(name, database);
   ProgressBar bar;
   std::string piece;
   for (uint64_t offset = 0; offset < stored.size(); offset += piece.size()) {
     bar.show({"exporting", offset, stored.size()});
     piece.resize(std::min(piece_bytes, stored.size() - offset));
     stored.read(snapshot, offset, piece);
-    pending.write(offset, piece);
+    output.append(piece);
   }
-  pending.publish([&] { return check_is_free(target), std::nullopt; });
+  check_is_free(name);
+  output.publish();
   bar.wipe();
   report_done(fmt::format("exported {} to {}\n", size_text(static_cast<double>(stored.size())), name));
   return success;

@@ -1,0 +1,159 @@
+#include "wharf/files.h"
+
+#include "api/state.h"
+#include "base/scope_exit.h"
+#include "files/pending_file.h"
+#include "files/side_names.h"
+#include "ops/loose_blocks.h"
+#include "platform/output.h"
+
+namespace wharf {
+namespace {
+
+const FileSet& files_behind(Database& database) {
+  return Database::State::engine_behind(database).pager().files();
+}
+
+platform::File open_existing(const platform::Path& path) {
+  std::optional<platform::File> file = platform::File::open(path, platform::Access::read);
+  if (!file) fail(Errc::not_found, path, "there is no such file; check the path");
+  return std::move(*file);
+}
+
+// Rows leave a database only if it was opened by trusted links, as for a backup.
+const platform::File& source_file(Database& database) {
+  const FileSet& files = files_behind(database);
+  Database::State::check_may_be_backed_up(database);
+  return files.main();
+}
+
+}  // namespace
+
+Database open_by_trusted_links(const std::filesystem::path& path, const Options& options) {
+  return Database::State::open(Location::judged(platform::resolve_source(path)), options);
+}
+
+struct [[gnu::visibility("hidden")]] ExportFile::State {
+  PendingFile& unpublished() {
+    if (pending->has_name()) fail(Errc::invalid_argument, path, "has been published already");
+    return *pending;
+  }
+
+  platform::Path path;
+  std::optional<platform::File> source{};
+  std::optional<PendingFile> pending{};
+  uint64_t size = 0;
+};
+
+ExportFile::ExportFile(const std::filesystem::path& path, Database& source)
+    : state_(new State{platform::resolve_output(path)}) {
+  state_->pending.emplace(state_->path, &source_file(source));
+}
+
+ExportFile::ExportFile(const std::filesystem::path& path, const std::filesystem::path& source)
+    : state_(new State{platform::resolve_output(path), open_existing(platform::resolve_source(source))}) {
+  state_->pending.emplace(state_->path, &state_->source.value());
+}
+
+ExportFile::ExportFile(const std::filesystem::path& path)
+    : state_(new State{platform::resolve_output(path)}) {
+  state_->pending.emplace(state_->path, std::span<const platform::File* const>());
+}
+
+ExportFile::~ExportFile() = default;
+
+void ExportFile::append(Bytes bytes) {
+  state_->unpublished().write(state_->size, bytes);
+  state_->size += bytes.size();
+}
+
+std::filesystem::path ExportFile::temporary_path() const {
+  return state_->unpublished().file().path().text();
+}
+
+void ExportFile::publish() {
+  state_->unpublished().publish([&] {
+    if (platform::File::open(state_->path, platform::Access::read))
+      fail(Errc::invalid_argument, state_->path, "exists already; choose a new name");
+    return std::nullopt;
+  });
+}
+
+int open_input_stream(const std::filesystem::path& path) {
+  return platform::open_input_stream(path);
+}
+
+int open_output_stream(const std::filesystem::path& path, Database& source) {
+  return platform::open_output_stream(path, source_file(source));
+}
+
+std::vector<Leftover> find_leftovers(Database& database) {
+  const FileSet& files = files_behind(database);
+  const platform::Path own_log =
+      log_path(files.path(), files.lookout() != nullptr
+                                 ? read_file_header(files.main()).value_or(FileHeader{}).in_use.log_suffix
+                                 : files.side().log_suffix());
+  std::vector<Leftover> found;
+  for (const platform::Path& other : platform::neighbours_of(files.path())) {
+    const auto is_called = [&](const char* ending) {
+      return other.name().starts_with(concat(files.path().name(), ending));
+    };
+    std::error_code unknown;
+    if (other == own_log || std::filesystem::is_empty(other.text(), unknown)) continue;
+    if (PendingFile::is_unfinished(other, files.path()))
+      found.push_back({other.text(), Leftover::Kind::unfinished_copy});
+    if (std::ranges::any_of(std::array{"-commits", "-wal-aside-", "-log-aside-", "-shm-aside-"}, is_called))
+      found.push_back({other.text(), Leftover::Kind::other_log});
+  }
+  return found;
+}
+
+bool holds_pages(const std::filesystem::path& file) {
+  return ops::find_page_bytes(open_existing(platform::resolve_path(file.string()))).has_value();
+}
+
+// A new database may want these names, so they go under the lock that files/log_file.h asks of a remover.
+void remove_side_files(Database& database) {
+  const FileSet& files = files_behind(database);
+  if (files.main().status().links != 0)
+    fail(Errc::invalid_argument, files.path(), "has not been deleted, so it needs its side files");
+  const platform::File& log = files.side().log();
+  if (database.attachments().size() != 1 || !log.try_lock(0, 2, platform::LockKind::exclusive))
+    fail(Errc::busy, files.path(), "is open elsewhere; close the other handles first");
+  const ScopeExit unlock(
+      [&]() noexcept { files.errors().attempt("lock.release", [&] { log.unlock(0, 2); }); });
+  if (log.has_its_name()) SideFiles::remove(files.path(), files.side().log_suffix());
+}
+
+struct [[gnu::visibility("hidden")]] TemporaryFiles::State {
+  Location location;
+  Options options;
+  bool have_names = true;
+};
+
+TemporaryFiles::TemporaryFiles(const std::filesystem::path& path, const Options& options) {
+  if (std::error_code missing; !std::filesystem::is_empty(path.parent_path(), missing))
+    fail(Errc::invalid_argument, path.string(),
+         "is not in an empty directory; make one for the temporary files");
+  State state{path.string(), options};
+  if (const std::optional<platform::Path> hidden =
+          platform::hide_new_database(state.location.path, options.use_socket)) {
+    state.location.path = *hidden;
+    state.have_names = false;
+  }
+  state_ = std::make_shared<State>(std::move(state));
+}
+
+bool TemporaryFiles::have_names() const {
+  return state_->have_names;
+}
+
+Database TemporaryFiles::open() const {
+  return Database::State::open(state_->location, state_->options);
+}
+
+size_t TemporaryFiles::read(uint64_t offset, std::span<char> into) const {
+  return open_existing(state_->location.path).read(offset, into);
+}
+
+}  // namespace wharf
