@@ -662,7 +662,7 @@ test_doctor_of_mounts() {
   grep -q 'WARNING  file system: It is in memory' said
   wharf put disk/db t k v
   # shellcheck disable=SC2016
-  exits 0 'WARNING  file system: It is an overlay' unshare --map-root-user --mount sh -ec '
+  exits 1 'WARNING  file system: It is an overlay' unshare --map-root-user --mount sh -ec '
     mount -t overlay -o lowerdir=disk:empty none layers
     "$0" doctor layers/db' "$command_path"
 }
