@@ -45,7 +45,8 @@ void RealEngine::open() {
   location.is_for_relay = true;
   database_ = Database::State::open(location, options_.handle);
   database_id_ = glance_at(*database_).database;
-  replica_.emplace(pager(), options_.is_spare);
+  replica_.emplace(pager(), options_.is_spare,
+                   [this] { replica::CopyReceiver(directory_, &pager(), {}).discard(); });
   if (options_.is_spare) return;
   if (replica_->has_quorum() || read_quorum_file(location.path, &pager().files().main()))
     join_quorum(database_id_);
@@ -268,8 +269,7 @@ bool RealEngine::take_part(const CopyPart& part) try {
 } catch (const Error& error) {
   if (error.code() == Errc::corrupt && receiver_) refusing([&] { receiver_->discard(); });
   receiver_.reset();
-  // A voter that has lost its history must end its session, so that no election trusts its report.
-  if (replica_ ? has_quorum() && !has_history() : has_file()) throw;
+  if (!replica_ && has_file()) throw;
   throw Refused(error.what());
 }
 

@@ -6,6 +6,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <climits>
 #include <csignal>
 
 #include "host/service.h"
@@ -16,11 +17,42 @@ namespace {
 constexpr Time start_gap = std::chrono::milliseconds(100);
 constexpr Time start_gap_after_failure = std::chrono::seconds(10);
 
+constexpr const char* starting = "start the spare relay";
+
 enum Argument { database = 1, key_file, name, silence, argument_count };
+
+using Words = std::array<std::string, argument_count>;
+
+// For a thread of its own, which first gives up the relay's descriptors. A child has its parent's until it executes, so one that
+// was paused there would keep a dead relay's lock and port. Linux before 5.9 refuses that step.
+pid_t spawn(Words words, int socket) {
+  if (close_range(socket + 1, UINT_MAX, CLOSE_RANGE_UNSHARE) == 0)
+    close_range(STDERR_FILENO + 1, socket - 1, 0);
+  std::array<char*, argument_count + 1> arguments{};
+  std::ranges::transform(words, arguments.begin(), [](std::string& word) { return word.data(); });
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  pid_t id = 0;
+  int error = posix_spawn_file_actions_adddup2(&actions, socket, STDIN_FILENO);
+  if (error == 0) error = posix_spawn(&id, "/proc/self/exe", &actions, nullptr, arguments.data(), environ);
+  posix_spawn_file_actions_destroy(&actions);
+  errno = error;
+  if (error != 0) refuse_with_errno(starting);
+  return id;
+}
 
 }  // namespace
 
 void SpareProcess::tend(Relay& relay, Time now) {
+  if (start_) {
+    if (start_->id.wait_for(Time()) != std::future_status::ready) return;
+    start_at_ = now + start_gap_after_failure;
+    Start done = std::move(*start_);
+    start_.reset();
+    id_ = done.id.get();
+    relay.link_to_spare(std::move(done.ours));
+    start_at_ = now + start_gap;
+  }
   if (now < start_at_) return;
   start_at_ = now + start_gap_after_failure;
   if (int status = 0; id_ && waitpid(*id_, &status, WNOHANG) != 0) {
@@ -29,7 +61,7 @@ void SpareProcess::tend(Relay& relay, Time now) {
   }
   const Record* record = relay.record();
   if (!id_ && record != nullptr && record->voters.size() > 1 && relay.node().status().role == Role::primary)
-    start(relay);
+    start(relay.options());
   start_at_ = now + start_gap;
 }
 
@@ -41,29 +73,14 @@ void SpareProcess::end() noexcept {
   id_.reset();
 }
 
-void SpareProcess::start(Relay& relay) {
-  const char* const attempt = "start the spare relay";
+void SpareProcess::start(const RelayOptions& options) {
   std::array<int, 2> ends{};
   if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0, ends.data()) != 0)
-    refuse_with_errno(attempt);
-  Descriptor ours(ends[0], attempt);
-  const Descriptor theirs(ends[1], attempt);
-
-  const RelayOptions& options = relay.options();
-  std::array<std::string, argument_count> words{spare_program, database_, options.key_file, options.name,
-                                                std::to_string(options.settings.silence.count())};
-  std::array<char*, argument_count + 1> arguments{};
-  std::ranges::transform(words, arguments.begin(), [](std::string& word) { return word.data(); });
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  pid_t id = 0;
-  int error = posix_spawn_file_actions_adddup2(&actions, theirs.number(), STDIN_FILENO);
-  if (error == 0) error = posix_spawn(&id, "/proc/self/exe", &actions, nullptr, arguments.data(), environ);
-  posix_spawn_file_actions_destroy(&actions);
-  errno = error;
-  if (error != 0) refuse_with_errno(attempt);
-  id_ = id;
-  relay.link_to_spare(std::move(ours));
+    refuse_with_errno(starting);
+  const Words words{spare_program, database_, options.key_file, options.name,
+                    std::to_string(options.settings.silence.count())};
+  start_.emplace(
+      Start{{ends[0], starting}, {ends[1], starting}, std::async(std::launch::async, spawn, words, ends[1])});
 }
 
 void run_spare(std::span<char*> arguments, const std::function<void(const std::string&)>& log) {

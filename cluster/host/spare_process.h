@@ -4,12 +4,13 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <future>
 
 #include "net/relay.h"
 
 namespace wharf::cluster {
 
-// The relay's side. The spare dies with the thread that started it.
+// The relay's side. The spare dies with the relay.
 class SpareProcess {
  public:
   explicit SpareProcess(std::filesystem::path database) : database_(std::move(database)) {}
@@ -23,9 +24,15 @@ class SpareProcess {
   void end() noexcept;
 
  private:
-  void start(Relay& relay);
+  struct Start {
+    Descriptor ours, theirs;
+    std::future<pid_t> id;
+  };
+
+  void start(const RelayOptions& options);
 
   std::filesystem::path database_;
+  std::optional<Start> start_;  // of one that has no link yet, and so can do nothing
   std::optional<pid_t> id_;
   Time start_at_{};
 };

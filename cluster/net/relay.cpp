@@ -174,6 +174,7 @@ void Relay::dial_peers() {
   const bool hurries = steady_now() - lost_link_at_ < options_.settings.silence;
   dial_at_ = steady_now() + (hurries ? options_.settings.tick() / 2 : options_.settings.heartbeat);
   if (elected_) {
+    close_links_to_old_addresses(elected_->record());
     for (const Name& peer : elected_->peers_to_dial())
       dial(peer, elected_->record().members.at(peer).address);
     std::erase_if(failures_, [&](const auto& failure) {
@@ -189,6 +190,16 @@ void Relay::dial_peers() {
     if (!leads_alone() || steady_now() < look_for_rivals_at_) return;
     look_for_rivals_at_ = steady_now() + rival_look_gap;
     for (const std::string& address : options_.join) dial(the_primary, address);
+  }
+}
+
+// A machine that was replaced may go on answering, and its successor would then never be dialled.
+void Relay::close_links_to_old_addresses(const Record& record) {
+  for (Link& link : links_) {
+    const auto member = record.members.find(link.peer);
+    if (link.was_dialled && !link.is_closed && member != record.members.end() &&
+        member->second.address != link.address)
+      close(link);
   }
 }
 
@@ -262,10 +273,12 @@ void Relay::admit(Link& link, const Greeting& theirs) {
   if (!is_of_our_kind(link, theirs)) return close(link);
   if (!link.was_dialled) link.address = theirs.address;
   Link* earlier = link_to(theirs.from);
-  if (earlier != nullptr && fixed_ && earlier->address != link.address) {
+  // A machine that was replaced may not know it, and would take its successor's link at each attempt.
+  if (earlier != nullptr &&
+      (elected_ ? elected_->listens_to(theirs.from) : fixed_ && earlier->address != link.address)) {
     if (link.was_dialled) return close(link);  // one primary under two addresses
     const std::string cause =
-        "the standby at " + earlier->address + " already has the name '" + theirs.from + "'; use --name";
+        "the relay at " + earlier->address + " already has the name '" + theirs.from + "'; use --name";
     link.connection.send(Refusal{cause});
     link.connection.flush();
     throw Refused(cause);

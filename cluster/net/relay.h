@@ -94,6 +94,7 @@ class Relay {
   void wait_for(std::span<pollfd> waits, std::unique_lock<std::mutex>* lock, const StayAwake& stay_awake);
   void accept();
   void dial_peers();
+  void close_links_to_old_addresses(const Record& record);
   void dial(const Name& peer, const std::string& address);
   void add_link(Descriptor socket, const Name& peer, const std::string& address);
   void read(Link& link);

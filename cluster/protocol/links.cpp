@@ -3,7 +3,7 @@
 namespace wharf::cluster {
 
 void Links::open(const Name& peer, Time now) {
-  links_[peer] = {.opened = mark(), .echoed_at = now};
+  links_[peer] = {.opened = mark(), .session = sessions_[host_of(peer)], .echoed_at = now};
 }
 
 void Links::receive(const Name& peer, const Pulse& pulse, Time now) {
@@ -14,9 +14,11 @@ void Links::receive(const Name& peer, const Pulse& pulse, Time now) {
   link.heard_at = now;
   link.owes_echo |= pulse.wants_echo;
   learn_session(peer, pulse.stance.session);
+  link.session = std::max(link.session, pulse.stance.session);
   if (pulse.echo <= link.echoed) return;
   link.echoed = pulse.echo;
-  link.echoed_at = now;
+  // A link that does not show its peer's new session leads to the machine that was replaced. It must time out, and make way.
+  if (link.session == newest_session(host_of(peer))) link.echoed_at = now;
   if (is_proven(link.opened)) proven_ = std::max(proven_, pulse.echo);
 }
 

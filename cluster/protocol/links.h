@@ -43,7 +43,8 @@ class Links {
 
  private:
   struct Link {
-    uint64_t opened = 0;  // a beat
+    uint64_t opened = 0;   // a beat
+    uint64_t session = 0;  // the peer's newest at the opening, or a later one that it has shown
     uint64_t echoed = 0;
     Time echoed_at{};
     Pulse heard;

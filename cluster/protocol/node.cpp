@@ -49,6 +49,7 @@ void Node::receive(const EtcdAnswer& answer, Time now) {
 
 Output Node::step(Time now) {
   const Context context = context_at(now);
+  check_history(context);
   check_links(context);
   end_spare_if_outdated();
   lead(context);
@@ -164,6 +165,13 @@ void Node::close_link(const Name& peer) {
   if (peer == spare_of(name_)) spares_beat_ = 0;
 }
 
+// An engine loses its history if an undo meets damage, or a copy fails part-way. No election may trust this session's report then.
+void Node::check_history(const Context& context) {
+  const bool has_history = engine_->last() != Point();
+  if (std::exchange(has_history_, has_history) && !has_history && session_.id != 0)
+    leave_session(context, "the database needs a fresh copy");
+}
+
 void Node::check_links(const Context& context) {
   for (const Name& peer : links_.peers()) {
     if (record().members.contains(host_of(peer)) || stored_.revision == 0) {
@@ -191,10 +199,9 @@ void Node::learn(const Context& context, const StoredRecord& stored) {
 
   const auto self = next.members.find(name_);
   if (self != next.members.end() && self->second.session == session_.id) return promise(context, next.epoch);
-  for (const Name& peer : links_.peers()) hang_up(peer);  // a link serves one session
-  end_session(context, self == next.members.end()
-                           ? "it was removed from the cluster"
-                           : "a later one has its name, so the machine was restored or has a twin");
+  leave_session(context, self == next.members.end()
+                             ? "it was removed from the cluster"
+                             : "a later one has its name, so the machine was restored or has a twin");
 }
 
 // No earlier session can have promised more than etcd's epoch, so the promise needs no place on the disk.
@@ -205,6 +212,11 @@ void Node::begin_session(const Context& context, uint64_t asked_at_beat) {
   promise(context, record().epoch);
   // A primary sends before it syncs. To go on after a crash, it would give one number to two commits.
   if (record().primary == name_) session_.spent_epoch = record().epoch;
+}
+
+void Node::leave_session(const Context& context, const std::string& cause) {
+  for (const Name& peer : links_.peers()) hang_up(peer);  // a link serves one session
+  end_session(context, cause);
 }
 
 void Node::end_session(const Context& context, const std::string& cause) {

@@ -25,6 +25,8 @@ class Node final : public LinkedNode {
   Status status() const override;
   // The missing links that are this host's to make: those to the members whose names come after its own.
   Names peers_to_dial() const;
+  // Whether it has a link on which that peer has shown its newest session.
+  bool listens_to(const Name& peer) const { return links_.is_usable(peer); }
   // The newest that etcd has given. It is empty at first.
   const Record& record() const { return stored_.record; }
 
@@ -51,10 +53,12 @@ class Node final : public LinkedNode {
   void commission_spare(const Context& context, const Pulse& pulse);
   void end_spare_if_outdated();
   void close_link(const Name& peer) override;
+  void check_history(const Context& context);
   void check_links(const Context& context);
 
   void learn(const Context& context, const StoredRecord& stored);
   void begin_session(const Context& context, uint64_t asked_at_beat);
+  void leave_session(const Context& context, const std::string& cause);  // and its links
   void end_session(const Context& context, const std::string& cause);
   void promise(const Context& context, uint64_t epoch);
   void lead(const Context& context);
@@ -78,6 +82,7 @@ class Node final : public LinkedNode {
 
   Session session_;
   bool has_had_session_ = false;  // since when it may hear of an epoch sooner from a peer than from etcd
+  bool has_history_ = false;
   bool writes_allowed_ = false;
   uint64_t spares_beat_ = 0;  // which its own spare wants proven
   uint64_t beat_after_spares_ = 0;

@@ -16,7 +16,10 @@ constexpr platform::Nanos note_interval = 100 * platform::millisecond;
 }  // namespace
 
 struct Replica::Parts {
-  Parts(Pager& of_pager, bool for_spare) : pager(of_pager), is_spare(for_spare) {}
+  Parts(Pager& of_pager, bool for_spare, BeforeGivingUp before_giving_up)
+      : pager(of_pager),
+        is_spare(for_spare),
+        rewriter(pager, recorder, commits, std::move(before_giving_up)) {}
 
   void require(bool condition, std::string_view otherwise) const {
     if (!condition) fail(Errc::invalid_argument, pager.path(), otherwise);
@@ -57,7 +60,7 @@ struct Replica::Parts {
   WriteGate gate{pager.log()};
   Recorder recorder{pager};
   CommitLog commits{pager.log()};
-  Rewriter rewriter{pager, recorder, commits};
+  Rewriter rewriter;
   const Restamper restamper{region.page_bytes()};
   Lookout lookout{region};
   bool must_sync = !is_spare;
@@ -83,13 +86,16 @@ void Replica::Parts::notice_reused_numbers(const Place& next) {
     node.reused_tag.compare_exchange(0, region->history.epoch.load());
 }
 
-Replica::Replica(Pager& pager, bool is_spare) : parts_(std::make_unique<Parts>(pager, is_spare)) {
+Replica::Replica(Pager& pager, bool is_spare, BeforeGivingUp before_giving_up)
+    : parts_(std::make_unique<Parts>(pager, is_spare, std::move(before_giving_up))) {
   Parts& parts = *parts_;
   if (is_spare) return;
   parts.recorder.become_node({});
   if (!node_settings(parts.region).is_member())
     parts.recorder.change_durably([](NodeRecord& node) { node.settings.flags &= ~NodeSettings::has_left; });
-  parts.finish_what_was_begun();
+  const std::optional<Error> error = caught([&] { parts.finish_what_was_begun(); }, Errc::busy);
+  if (error && !is_copying()) throw Error(*error);
+  if (error) pager.errors().record("replica.undo", error->what());
 }
 
 Replica::~Replica() {

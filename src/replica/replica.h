@@ -48,6 +48,10 @@ enum class Confirming {
   by_quorum,
 };
 
+// An undo cannot restore a page that is damaged. The node then *gives up* its history: it is left as by Replica::begin_copy, but with
+// pages that no copy may build on, and the call throws Errc::busy. This is called first, to discard any copy that was set aside.
+using BeforeGivingUp = std::function<void()>;
+
 // One at a time for each database, which the caller must see to. For one thread at a time, but for await_news.
 // Every call may throw Error, and one that orders records waits for room for at most the pager's timeout.
 class Replica {
@@ -56,7 +60,8 @@ class Replica {
   //
   // A *spare* does neither, and may be beside another on a primary, until that one appends, undoes or copies. It only reads,
   // confirms and releases reads.
-  explicit Replica(Pager& pager, bool is_spare = false);
+  explicit Replica(
+      Pager& pager, bool is_spare = false, BeforeGivingUp before_giving_up = [] {});
   Replica(const Replica&) = delete;
   Replica& operator=(const Replica&) = delete;
   ~Replica();

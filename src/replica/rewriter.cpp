@@ -48,6 +48,13 @@ void Rewriter::finish_undo() {
   PROTOCOL(region_, goal && before->pin_at(from));
 
   const std::vector<Touched> pages = pages_changed_after(from);
+  for (const Touched& page : pages) {
+    if (page.was_replaced ||
+        !(caught([&] { before->read(page.id); }, Errc::corrupt) || sometimes("replica.undo_meets_damage")))
+      continue;
+    before->unpin();
+    give_up_history(page.id);
+  }
   in_chunks(pages.size(), [&](Draft& draft, size_t index) {
     const auto [id, was_replaced] = pages[index];
     PageRef old;
@@ -58,6 +65,23 @@ void Rewriter::finish_undo() {
     if (old) std::memcpy(body, old.body(), draft.body_bytes());
   });
   end(goal->place, 0);
+}
+
+// The undo becomes the start of a copy in one record, so no snapshot sees the pages in between. That record also drops the tail,
+// which would keep checkpoints from making room for the copy.
+void Rewriter::give_up_history(PageId unreadable) {
+  before_giving_up_();
+  const LogPoint released = region_->node.released.point();
+  recorder_.open_generation([&](NodeStep& step) {
+    NodeRecord& node = step.trailer.node;
+    step.number = released.commit;
+    node = {std::min(node.epoch, number_of(released.position)), 0, node.settings};
+    node.settings.flags = (node.settings.flags & ~NodeSettings::undoing) | NodeSettings::copying;
+  });
+  announce_confirmed(region_);
+  CommitWaiters(region_).wake_everyone();
+  fail(Errc::busy, pager_.path(), "cannot read page ", unreadable,
+       " to take back a commit, so it takes a fresh copy");
 }
 
 std::vector<Rewriter::Touched> Rewriter::pages_changed_after(LogPosition position) {

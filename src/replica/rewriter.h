@@ -12,8 +12,12 @@ namespace wharf::replica {
 
 class Rewriter {
  public:
-  Rewriter(Pager& pager, Recorder& recorder, CommitLog& commits)
-      : pager_(pager), region_(pager.log().region()), recorder_(recorder), commits_(commits) {}
+  Rewriter(Pager& pager, Recorder& recorder, CommitLog& commits, BeforeGivingUp before_giving_up)
+      : pager_(pager),
+        region_(pager.log().region()),
+        recorder_(recorder),
+        commits_(commits),
+        before_giving_up_(std::move(before_giving_up)) {}
 
   void undo_to(CommitNumber number);
   void finish_undo();  // if one was interrupted
@@ -31,11 +35,13 @@ class Rewriter {
   std::vector<Touched> pages_changed_after(LogPosition position);
   void in_chunks(size_t count, const std::function<void(Draft&, size_t index)>& put);
   void end(const Place& place, uint32_t flags);
+  [[noreturn]] void give_up_history(PageId unreadable);
 
   Pager& pager_;
   const Region& region_;
   Recorder& recorder_;
   CommitLog& commits_;
+  const BeforeGivingUp before_giving_up_;
 };
 
 }  // namespace wharf::replica

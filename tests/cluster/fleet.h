@@ -44,6 +44,7 @@ class Site {
   void kill();
   void signal(int number) const;  // the relay and its spare
   void signal_relay(int number) const { relay_.value().signal(number); }
+  pid_t relay_id() const { return relay_.value().id(); }
   std::optional<pid_t> spare() const { return relay_.value().child(); }
   void check();  // throws if its relay has ended by itself
   size_t times_logged(const std::string& words) const;

@@ -71,6 +71,28 @@ class Protocol : public testing::Test {
   Host& c = world.hosts.at("c");
 };
 
+TEST(Links, OneToAMachineThatWasReplacedMakesNoMoreRoundTrips) {
+  const Name self = "a";
+  const Settings settings;
+  StandIn engine;
+  Output output;
+  Links links;
+  const auto exchange_pulses = [&](Time now, uint64_t session) {
+    links.send_pulses({self, settings, engine, output, now}, {});
+    const uint64_t beat = std::get<Pulse>(output.messages.back().second).beat;
+    links.receive("b", {.beat = beat, .echo = beat, .stance = {.session = session}}, now);
+    return links.last_round_trip("b");
+  };
+  links.learn_session("b", 3);
+  links.open("b", 0s);
+  EXPECT_EQ(exchange_pulses(1s, 0), 1s);
+  EXPECT_EQ(exchange_pulses(2s, 4), 2s);
+  links.learn_session("b", 5);
+  EXPECT_EQ(exchange_pulses(3s, 4), 2s);
+  EXPECT_EQ(exchange_pulses(4s, 0), 2s);
+  EXPECT_EQ(exchange_pulses(5s, 5), 5s);
+}
+
 TEST_F(Protocol, ACommitCostsOneRoundTripAndOneSyncAndAFreshReadOneOrTwoTrips) {
   world.conditions = {.network_delay = 2ms, .sync_delay = 4ms};
   for (int round = 0; round < 200; ++round) {

@@ -1,5 +1,8 @@
 // A quorum of three with a real etcd, through the programs that users run. Load can cause an election at any moment, so
 // these wait for outcomes and never assume who leads.
+#include <sys/ptrace.h>
+
+#include <fstream>
 #include <future>
 #include <mutex>
 #include <thread>
@@ -245,6 +248,76 @@ TEST_F(Quorum, ASpareConfirmsCommitsWhileItsRelayIsPausedAndIsReplacedIfKilled) 
     await_whole();
     return kept_epoch;
   });
+  check({&a_, &b_, &c_});
+}
+
+// Traces a process and its new threads until one makes a child, and then kills it. The child stays stopped at its first instruction.
+pid_t kill_as_it_spawns(pid_t parent) {
+  std::set<pid_t> threads{parent};
+  pid_t child = 0;
+  await("a child", [&] {
+    for (const pid_t thread : std::set(threads)) {
+      int status = 0;
+      if (waitpid(thread, &status, WNOHANG | __WALL) <= 0 || !WIFSTOPPED(status)) continue;
+      const int event = status >> 16;
+      uint64_t made = 0;
+      ptrace(PTRACE_GETEVENTMSG, thread, nullptr, &made);
+      if (event == PTRACE_EVENT_CLONE) threads.insert(static_cast<pid_t>(made));
+      if (event == PTRACE_EVENT_VFORK) child = static_cast<pid_t>(made);
+      ptrace(PTRACE_CONT, thread, nullptr, event == 0 ? WSTOPSIG(status) : 0);
+    }
+    return child != 0;
+  });
+  kill(parent, SIGKILL);
+  threads.erase(parent);
+  for (const pid_t thread : threads) waitpid(thread, nullptr, __WALL);
+  return child;
+}
+
+TEST_F(Quorum, ASpareThatIsPausedAtItsStartKeepsNoNewRelayOut) {
+  for (Site* host : hosts_) host->relay_options.insert(host->relay_options.end(), {"--failover-after", "3"});
+  start();
+  Site& primary = await_primary();
+  std::optional<pid_t> spare;
+  await("a spare", [&] { return (spare = primary.spare()).has_value(); });
+  if (ptrace(PTRACE_SEIZE, primary.relay_id(), nullptr,
+             PTRACE_O_TRACECLONE | PTRACE_O_TRACEVFORK | PTRACE_O_EXITKILL) != 0)
+    GTEST_SKIP() << "this needs ptrace";
+  kill(spare.value(), SIGKILL);
+  const pid_t paused = kill_as_it_spawns(primary.relay_id());
+  primary.start();
+  await_whole();
+  kill(paused, SIGKILL);
+  waitpid(paused, nullptr, __WALL);
+  check({&a_, &b_, &c_});
+}
+
+TEST_F(Quorum, AFormerPrimaryTakesAFreshCopyIfItMustTakeBackACommitOnADamagedPage) {
+  const std::string mark = "a row on a page that will be damaged";
+  const auto put = [](const std::string& key, const std::string& value) {
+    return [=](Transaction& writes) { writes.put(writes.create_table("frail"), key, value); };
+  };
+  a_.open().update(put("old", mark));
+  start();
+  Site& former = await_primary();
+  {
+    Database database = Database::open(former.path(), {.timeout = 1s, .local_reads = true});
+    former.kill();
+    EXPECT_THAT([&] { database.update(put("new", "never confirmed")); },
+                testing::Throws<Error>(testing::Property(&Error::code, Errc::outcome_unknown)));
+    clients_.erase(&former);
+  }
+  std::string bytes = file_text(former.path());
+  for (size_t at = 0; (at = bytes.find(mark)) != std::string::npos;) bytes[at] = '?';
+  std::fstream(former.path()) << bytes;
+  await_progress();
+
+  former.start();
+  await_whole();
+  EXPECT_GE(former.times_logged("takes a fresh copy"), 1U);
+  Snapshot snapshot = former.open().snapshot();
+  EXPECT_EQ(snapshot.get(snapshot.find_table("frail").value(), "old"), mark);
+  EXPECT_FALSE(snapshot.get(snapshot.find_table("frail").value(), "new"));
   check({&a_, &b_, &c_});
 }
 

@@ -111,6 +111,40 @@ TEST(Relay, TwoMachinesWithOneNameGiveNoWrongAnswer) {
   EXPECT_EQ(cluster.etcd().read().record.voters, all());
 }
 
+// The first by name dials the others, and the last is dialled.
+class Replaced : public testing::TestWithParam<Name> {};
+INSTANTIATE_TEST_SUITE_P(Relay, Replaced, testing::Values("a", "c"),
+                         [](const auto& each) { return each.param; });
+
+TEST_P(Replaced, AMachineThatReachesItsPeersButNotEtcdDoesNotStarveItsSuccessor) {
+  const Name& name = GetParam();
+  Processes cluster;
+  const Port way_to_etcd;
+  wharf::test::Process gateway([&] {
+    execute({"etcd", "gateway", "start", "--listen-addr=" + way_to_etcd.address(),
+             "--endpoints=" + cluster.etcd_server.options().endpoints.front()});
+  });
+  for (auto& [each, server] : cluster.servers) {
+    server.kill();
+    server.options.settings.link_timeout = std::chrono::seconds(2);
+  }
+  Server& successor = cluster.add_twin(name);
+  cluster.servers.at(name).options.etcd.endpoints = {"http://" + way_to_etcd.address()};
+  for (const Name& each : all()) cluster.servers.at(each).start();
+  cluster.await_progress(all());
+
+  gateway.kill();
+  cluster.etcd().update([&](Record& record) { record.move(name, successor.options.listen, Duty::vote); });
+  successor.start();
+  Names members = all_but(name);
+  members.insert("twin of " + name);
+  cluster.await_progress(members);
+  if (name == "a")
+    cluster.await("a refusal",
+                  [&] { return cluster.servers.at(name).has_logged("already has the name 'a'"); });
+  cluster.await_progress(members);
+}
+
 TEST(Relay, BadSettingsAreRefused) {
   StandIn engine;
   const auto refusal_for = [&](const Settings& settings) {

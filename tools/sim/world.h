@@ -72,6 +72,9 @@ class World {
     return scheduler.process().looks_on ? history.last_change_up_to(floor) : floor;
   }
 
+  // Whether the calling relay may lose its history now; see standbys/meddler.h.
+  std::function<bool()> lets_host_forget = [] { return false; };
+
   // Ends the run. Call it from a simulated thread.
   template <class... Parts>
   [[noreturn]] void violate(const Parts&... what) {

@@ -91,6 +91,7 @@ bool sometimes(const char* choice) {
   if (std::string_view(choice) == "log.seems_damaged" && world.plan.may_have(sim::Fault::fill_disk))
     return false;
   if (!world.random.one_in(world.plan.unusual_one_in)) return false;
+  if (std::string_view(choice) == "replica.undo_meets_damage" && !world.lets_host_forget()) return false;
   world.count("step.", choice);
   world.trace("  ", choice, " (by choice)");
   return true;

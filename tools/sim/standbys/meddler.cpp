@@ -38,6 +38,10 @@ Meddler::Meddler(Cluster& cluster)
     weights_.push_back(each.weights[kind] * random_.pick<uint64_t>({0, 1, 4}));
   ++weights_[0];
   next_at_ = soon(gap_max_);
+  world_.lets_host_forget = [this] {
+    const auto* host = std::ranges::find(cluster_.hosts, &world_.scheduler.process(), &Host::relay);
+    return host != cluster_.hosts.end() && !is_about_to_forget_ && try_to_forget(*host);
+  };
   if (!has_long_sessions(world_.plan)) return;
   const auto other = random_.pick(
       {&Meddler::call_election, &Meddler::pause_spare, &Meddler::put_back_disk, &Meddler::restore});
@@ -45,6 +49,10 @@ Meddler::Meddler(Cluster& cluster)
     return each.act == &Meddler::depose || each.act == other;
   });
   ambush_one_in_ = other == &Meddler::call_election ? 4 : 20;
+}
+
+Meddler::~Meddler() {
+  world_.lets_host_forget = [] { return false; };
 }
 
 // Elections are short, so faults at random times would seldom fall inside one.
@@ -175,6 +183,15 @@ bool Meddler::may_forget(const Host& host) {
          (forgetful_->status.sure && forgetful_->status.session > sessions_when_forgotten_);
 }
 
+bool Meddler::try_to_forget(const Host& host) {
+  if (!may_forget(host)) return false;
+  forgetful_ = &host;
+  sessions_when_forgotten_ = network_.record().sessions;
+  world_.trace(host_names[host.index], " forgets");
+  world_.count("cluster.", "forgot");
+  return true;
+}
+
 // Forgetting matters most if a second host has missed the same commits, and the third then fails.
 void Meddler::forget_soon(Host& host, const std::function<void()>& forget) {
   const Nanos time = soon(random_.one_in(2) ? outage_max / 4 : outage_max);
@@ -188,11 +205,7 @@ void Meddler::forget_soon(Host& host, const std::function<void()>& forget) {
   is_about_to_forget_ = true;
   later_.emplace(time, [this, &host, forget] {
     is_about_to_forget_ = host.wants_image = false;
-    if (!may_forget(host)) return;
-    forgetful_ = &host;
-    sessions_when_forgotten_ = network_.record().sessions;
-    world_.trace(host_names[host.index], " forgets");
-    world_.count("cluster.", "forgot");
+    if (!try_to_forget(host)) return;
     kill_all_on(host);
     forget();
     if (random_.one_in(3)) network_.starve(host.index, soon(outage_max));

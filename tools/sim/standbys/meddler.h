@@ -8,6 +8,9 @@ namespace wharf::sim {
 class Meddler {
  public:
   explicit Meddler(Cluster& cluster);
+  Meddler(const Meddler&) = delete;
+  Meddler& operator=(const Meddler&) = delete;
+  ~Meddler();
 
   void meddle();  // call it often
 
@@ -25,6 +28,7 @@ class Meddler {
   Nanos soon(Nanos longest) { return world_.now() + static_cast<Nanos>(random_.between(1, longest)); }
   void part(const Host& one, const Host& other, Nanos until);
   bool may_forget(const Host& host);
+  bool try_to_forget(const Host& host);
   void forget_soon(Host& host, const std::function<void()>& forget);
   void kill_all_on(Host& host);
 
