@@ -22,17 +22,24 @@ constexpr std::chrono::milliseconds upkeep_gap = 1h;
 constexpr std::chrono::milliseconds retry_gap_max = 1min;
 constexpr std::chrono::milliseconds nap = 50ms;
 
+Database open_existing(const std::filesystem::path& path) {
+  if (!std::filesystem::exists(path))
+    fail(Errc::not_found, path.string(),
+         "there is no such database; check the path, or first run the program that creates it");
+  return Database::open(path, {.create = false, .local_reads = true});
+}
+
 }  // namespace
 
 Archiver::Archiver(ArchiverOptions options)
     : options_(std::move(options)),
-      database_(Database::open(options_.database, {.create = false, .local_reads = true})),
+      database_(open_existing(options_.database)),
       pager_(Database::State::engine_behind(database_).pager()),
       store_(open_store({options_.store.place, options_.store.endpoint, &pager_.files().main(),
                          options_.store.interrupted})),
       streamer_(pager_, *store_, std::chrono::nanoseconds(options_.interval).count()),
       status_{.place = store_->place()} {
-  for (const Status& earlier : read_statuses(options_.database)) {
+  for (const Status& earlier : read_statuses(pager_.files().main().path())) {
     if (earlier.place == status_.place) status_ = earlier;
   }
 }

@@ -8,7 +8,7 @@
 #include "archive/catalog.h"
 #include "archive/hold.h"
 #include "archive/log_streamer.h"
-#include "archive/status.h"
+#include "files/archive_status.h"
 #include "wharf/operations.h"
 
 namespace wharf::archive {

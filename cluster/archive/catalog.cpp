@@ -121,12 +121,13 @@ std::vector<End> Catalog::ends() {
     known.time = std::max(known.time, end.time);
   };
   for (const LogObject& log : logs_)
-    consider({log.name.last, log.name.tag, log.name.serial, log.name.times.high});
+    consider({log.name.last, log.name.tag, log.name.serial, log.name.times.high, log.name.positions.high});
   for (const Base& base : bases_)
-    consider({base.name.commit, base.name.tag, base.name.serial, base.name.times.high});
-  if (head_)
     consider(
-        {id_of(head_->last), head_->last.tag, head_->serial, std::max(head_->last.time, head_->reach.time)});
+        {base.name.commit, base.name.tag, base.name.serial, base.name.times.high, base.name.positions.high});
+  if (head_)
+    consider({id_of(head_->last), head_->last.tag, head_->serial,
+              std::max(head_->last.time, head_->reach.time), head_->last.position});
   std::vector<End> ends;
   ends.reserve(found.size());
   for (const auto& [commit, end] : found) ends.push_back(end);

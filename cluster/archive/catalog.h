@@ -44,6 +44,7 @@ struct End {
   uint64_t tag = 0;
   uint64_t serial = 0;
   RecordTime time = 0;  // the latest of which the archive knows in that history
+  Position position = 0;
 };
 
 // For one thread at a time.

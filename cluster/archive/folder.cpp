@@ -5,11 +5,12 @@
 #include <unistd.h>
 
 #include <filesystem>
+#include <map>
 
 #include "archive/names.h"
 #include "archive/store.h"
 #include "base/scope_exit.h"
-#include "files/paced_writer.h"
+#include "files/pending_file.h"
 
 namespace wharf::archive {
 namespace {
@@ -32,15 +33,6 @@ std::error_code last_error() {
   return {errno, std::generic_category()};
 }
 
-// A file system that cannot sync a folder is synced whole by File::sync_directory, later.
-void sync_folder(const fs::path& folder) {
-  const int number = open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
-  if (number < 0 && errno == ENOENT) return;  // pruning has removed it
-  if (number < 0) check(last_error(), folder, "open");
-  const ScopeExit close_it([&]() noexcept { close(number); });
-  if (fsync(number) != 0 && errno != EINVAL) check(last_error(), folder, "sync");
-}
-
 // Root makes it with the owner's rights, since a link could lead a later chown to any other folder.
 void make_folder(const fs::path& folder, mode_t mode, std::optional<uid_t> owner) {
   const int parent = open(folder.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
@@ -51,7 +43,15 @@ void make_folder(const fs::path& folder, mode_t mode, std::optional<uid_t> owner
       mkdirat(parent, folder.filename().c_str(), mode) != 0 ? last_error() : std::error_code();
   if (owner) setfsuid(0);
   if (error != std::errc::file_exists) check(error, folder, "make");
-  sync_folder(folder.parent_path());
+  platform::sync_directory_of(folder.string());
+}
+
+// False if it is not there, or is a folder that is not empty.
+bool try_remove(const fs::path& path) {
+  std::error_code error;
+  const bool was_removed = fs::remove(path, error);
+  if (error != std::errc::directory_not_empty) check(error, path, "remove");
+  return was_removed;
 }
 
 std::vector<fs::directory_entry> entries_in(const fs::path& directory) {
@@ -80,21 +80,12 @@ class Folder final : public Store {
   void put(const std::string& name, ByteSpan bytes) override {
     const fs::path path = root_ / name;
     make_folders(path.parent_path());
-    const std::string partial = path.parent_path() / PartialName::draw().text();
-    std::optional<File> file =
-        File::create_for(partial, partial, std::span(&database_, database_ != nullptr ? 1 : 0),
-                         other_owner() ? platform::GivenTo::sources_owner : platform::GivenTo::caller);
-    if (!file) fail(Errc::io, partial, "exists already");
-    const ScopeExit tidy([&]() noexcept { platform::remove_file(partial); });
-    std::optional<File> waiter;  // a cloud mount may refuse a second open
-    if (file->file_system() != platform::FileSystemKind::network) waiter = File::open(partial, Access::read);
-    const auto writer = PacedWriter::create(std::move(*file), std::move(waiter));
-    writer->write(0, bytes);
-    writer->sync();
-    writer->file().drop_cached(0, bytes.size());  // or the archive would push the database out of memory
-    writer->file().finish_output();
-    platform::rename_file(partial, path.string());
-    writer->file().sync_directory(path.string());
+    PendingFile file(path.string(), PartialName::draw().text(),
+                     std::span(&database_, database_ != nullptr ? 1 : 0),
+                     other_owner() ? platform::GivenTo::sources_owner : platform::GivenTo::caller);
+    file.write(0, bytes);
+    file.publish([&] { return file_of(name); });
+    file.file().drop_cached(0, bytes.size());  // or the archive would push the database out of memory
   }
 
   std::optional<std::string> get(const std::string& name) override {
@@ -106,14 +97,13 @@ class Folder final : public Store {
   }
 
   // On a file system with no journal, a name that a power cut brings back takes over whatever has reused its inode.
-  void remove(const std::string& name) override {
-    const fs::path path = root_ / name;
-    std::error_code error;
-    if (fs::remove(path, error)) sync_folder(path.parent_path());
-    check(error, path, "remove");
-    if (std::ranges::count(name, '/') < 2) return;
-    if (fs::remove(path.parent_path(), error)) sync_folder(path.parent_path().parent_path());
-    if (error != std::errc::directory_not_empty) check(error, path.parent_path(), "remove");
+  void remove(const std::vector<std::string>& names) override {
+    std::map<fs::path, std::vector<fs::path>> by_folder;
+    for (const std::string& name : names) by_folder[(root_ / name).parent_path()].push_back(root_ / name);
+    for (const auto& [folder, paths] : by_folder) {
+      if (std::ranges::count_if(paths, try_remove) != 0) platform::sync_directory_of(paths.front().string());
+      if (folder.parent_path() != root_ && try_remove(folder)) platform::sync_directory_of(folder.string());
+    }
   }
 
   std::vector<Listed> list(const std::string& folder) override {

@@ -115,23 +115,44 @@ std::string describe(const Goal& goal) {
   return {};
 }
 
-std::string nearest_moments(const std::vector<Period>& periods, const Goal& goal,
-                            const std::optional<Found>& found) {
+// A ticket is read with its epoch's tag. Any other tag gives a number that is far too large, but for a tiny chance.
+std::optional<CommitNumber> number_in_ticket(Catalog& catalog, uint64_t token) {
+  constexpr CommitNumber likely_max = CommitNumber{1} << 44;
+  CommitNumber least = likely_max;
+  for (const LogObject& log : catalog.logs()) least = std::min(least, commit_in_token(token, log.name.tag));
+  for (const Base& base : catalog.bases()) least = std::min(least, commit_in_token(token, base.name.tag));
+  return least < likely_max ? std::optional(least) : std::nullopt;
+}
+
+// For a goal that could lie anywhere.
+std::string outline(const std::vector<Period>& periods) {
+  constexpr size_t gaps_named_max = 3;
+  std::string text =
+      concat("It goes from ", text_of(periods.front().first), " to ", text_of(periods.back().last));
+  const std::vector<Gap> gaps = gaps_between(periods);
+  if (gaps.size() > gaps_named_max)
+    return concat(text, ", with ", gaps.size(), " gaps that `wharf archive list` names");
+  for (const Gap& gap : gaps)
+    text += concat(", with a gap from ", text_of(gap.from), " to ", text_of(gap.to));
+  return text;
+}
+
+std::string nearest_moments(Catalog& catalog, Goal goal, const std::optional<Found>& found) {
+  const std::vector<Period> periods = periods_in(catalog);
   if (periods.empty()) return "Nothing can be restored from it, since it has no whole base";
-  const bool by_number = !found && (goal.kind == Kind::number || goal.kind == Kind::point);
-  if (!found && !by_number && goal.kind != Kind::time) {
-    return concat("It goes from ", text_of(periods.front().first), " to ", text_of(periods.back().last),
-                  goal.kind == Kind::position
-                      ? ". A commit's number is written commit:N, and a cluster's archive has no positions"
-                      : "");
-  }
-  const uint64_t wanted = found && goal.kind != Kind::time ? found->landmark.time : goal.value;
+  if (found && goal.kind != Kind::time) goal = {Kind::time, found->landmark.time};
+  if (const auto number = goal.kind == Kind::token ? number_in_ticket(catalog, goal.value) : std::nullopt)
+    goal = {Kind::number, *number};
+  if (goal.kind == Kind::token || goal.kind == Kind::latest) return outline(periods);
   std::map<uint64_t, Landmark> edges;
   for (const Period& period : periods) {
-    for (const Landmark& edge : {period.first, period.last})
-      edges[by_number ? edge.point.number : edge.time] = edge;
+    for (const Landmark& edge : {period.first, period.last}) {
+      if (goal.kind != Kind::position) edges[goal.kind == Kind::time ? edge.time : edge.point.number] = edge;
+      if (goal.kind == Kind::position && edge.position != 0) edges[edge.position] = edge;
+    }
   }
-  const auto later = edges.lower_bound(wanted);
+  if (edges.empty()) return outline(periods);
+  const auto later = edges.lower_bound(goal.value);
   if (later == edges.begin()) return "The earliest moment to be had is " + text_of(later->second);
   if (later == edges.end()) return "The latest moment to be had is " + text_of(std::prev(later)->second);
   return concat("The nearest moments to be had are ", text_of(std::prev(later)->second), " and ",
@@ -191,13 +212,16 @@ Found find_goal(Catalog& catalog, const Goal& goal) {
 }
 
 void fail_unreachable(Catalog& catalog, const Goal& goal, const std::optional<Found>& found) {
-  const std::string nearest = nearest_moments(periods_in(catalog), goal, found);
+  const std::string nearest = nearest_moments(catalog, goal, found);
   const std::vector<std::string>& damage = catalog.damage();
   const std::string cause = !damage.empty() ? damage.back()
                             : found         ? "there is a gap between it and the last base before it"
                                             : "it lies outside the archive, or in a gap";
   fail(damage.empty() ? Errc::not_found : Errc::corrupt, catalog.store().place(), "cannot restore ",
-       describe(goal), ": ", cause, ". ", nearest);
+       describe(goal), ": ", cause, ". ", nearest,
+       goal.kind == Kind::position && !found
+           ? ". A commit's number is written commit:N, and a cluster's archive has no positions"
+           : "");
 }
 
 }  // namespace wharf::archive

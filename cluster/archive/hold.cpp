@@ -8,7 +8,7 @@ Hold::Hold(Store& store, uint64_t base, Range numbers, Log log)
 }
 
 Hold::~Hold() {
-  if (is_stored_) put_up_with([&] { store_.remove(name_.text()); });
+  if (is_stored_) put_up_with([&] { store_.remove({name_.text()}); });
 }
 
 void Hold::put_up_with(const std::function<void()>& work) const noexcept try {
@@ -27,7 +27,7 @@ void Hold::renew_if_due() {
     put_object(store_, next.text(), {});
     has_lapsed_ = may_have_lapsed();
     std::swap(name_, next);
-    if (std::exchange(is_stored_, true)) store_.remove(next.text());
+    if (std::exchange(is_stored_, true)) store_.remove({next.text()});
   });
 }
 

@@ -16,6 +16,11 @@ uint64_t keep_reach(Catalog& catalog, const Head& head) {
         catalog.index_of(*log) != nullptr)
       return put_with_reach(catalog.store(), log->name, head.reach);
   }
+  for (const Base& base : catalog.bases()) {
+    if (base.name.commit == id_of(head.last) && base.name.times.high < head.reach.time && !base.is_damaged)
+      caught([&] { move_to_reach(catalog.store(), base.name, head.reach); },
+             Errc::corrupt);  // a restore reports that
+  }
   return 0;
 }
 
@@ -38,7 +43,7 @@ DatabaseName admit(Store& store, const Pager& pager) {
     others = databases_in(store);
     std::erase_if(others, [&](const DatabaseName& other) { return other.id == id || other.origin != 0; });
     if (others.empty()) return {id};
-    store.remove(DatabaseName{id}.text());
+    store.remove({DatabaseName{id}.text()});
   }
   fail(Errc::invalid_argument, store.place(), "is the archive of another database than ", pager.path(),
        ", and was left untouched; give this one a place of its own");

@@ -187,6 +187,14 @@ uint64_t put_with_reach(Store& store, const LogName& name, Reach reach) {
   return put_object(store, finished(name, name.serial, header.reach), body);
 }
 
+void move_to_reach(Store& store, const BaseName& name, Reach reach) {
+  BaseName longer = name;
+  longer.times.high = reach.time;
+  longer.positions.high = std::max(name.positions.high, reach.position);
+  put_object(store, longer.text(), get_object(store, name.text()));
+  store.remove({name.text()});
+}
+
 void LogWriter::begin(const Moment& parent) {
   last_ = parent_ = parent;
   name_ = name_after(parent);

@@ -120,5 +120,7 @@ class LogWriter {
 
 // Writes a copy of a log object that reaches further. Returns its size.
 uint64_t put_with_reach(Store& store, const LogName& name, Reach reach);
+// Gives a manifest a name that reaches further.
+void move_to_reach(Store& store, const BaseName& name, Reach reach);
 
 }  // namespace wharf::archive

@@ -7,7 +7,7 @@ namespace wharf::archive {
 namespace {
 
 Landmark just_after(const Moment& commit) {
-  return {commit.point(), commit.time + 1};
+  return {commit.point(), commit.time + 1, commit.position};
 }
 
 struct Fork {
@@ -29,6 +29,14 @@ std::optional<Fork> find_fork(Catalog& catalog, const Path& path, std::span<cons
   return Fork{own == index->commits.begin() ? index->header.parent : own[-1], *own};
 }
 
+// A database that is restored and archived again begins with the same point, under another digest.
+bool restores(const Path& path, Point point) {
+  const Path::Step* step = path.step_with(point.number);
+  const Moment first = path.bases.front()->name.moment();
+  return point == first.point() ||
+         (point.number > first.number && step != nullptr && step->object->name.tag == point.epoch);
+}
+
 }  // namespace
 
 std::string time_text(RecordTime time) {
@@ -46,15 +54,27 @@ std::vector<Period> periods_in(Catalog& catalog) {
   for (const End& end : catalog.ends()) {
     Path path = catalog.path_to(end.commit);
     if (path.bases.empty()) continue;
-    Period period{just_after(path.bases.front()->name.moment()), {{end.tag, end.commit.number}, end.time}};
+    Period period{just_after(path.bases.front()->name.moment()),
+                  {{end.tag, end.commit.number}, end.time, end.position}};
     if (const std::optional<Fork> fork = find_fork(catalog, path, earlier)) {
       period.parts_from = fork->shared.point();
       if (fork->own.number > period.first.point.number) period.first = just_after(fork->own);
+    } else if (!periods.empty() && period.first.point.number > periods.back().last.point.number) {
+      period.follows_gap = std::ranges::none_of(
+          earlier, [&](const Path& other) { return restores(other, period.first.point); });
     }
     periods.push_back(period);
     earlier.push_back(std::move(path));
   }
   return catalog.damage().size() == damage_before ? periods : periods_in(catalog);
+}
+
+std::vector<Gap> gaps_between(const std::vector<Period>& periods) {
+  std::vector<Gap> gaps;
+  for (size_t at = 1; at < periods.size(); ++at) {
+    if (periods[at].follows_gap) gaps.push_back({periods[at - 1].last, periods[at].first});
+  }
+  return gaps;
 }
 
 }  // namespace wharf::archive

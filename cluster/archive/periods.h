@@ -9,6 +9,7 @@ namespace wharf::archive {
 struct Landmark {
   Point point;
   RecordTime time = 0;
+  Position position = 0;  // at which it was the last too, if that is known
 };
 
 std::string time_text(RecordTime time);
@@ -19,9 +20,17 @@ struct Period {
   Landmark first;
   Landmark last;
   std::optional<Point> parts_from{};  // the last commit that it shares with an earlier period
+  bool follows_gap = false;
 };
 
 // In the order in which they were written. No commit is in two.
 std::vector<Period> periods_in(Catalog& catalog);
+
+// The commits between these two cannot be restored, whether they never reached the archive or were removed from it.
+struct Gap {
+  Landmark from;
+  Landmark to;
+};
+std::vector<Gap> gaps_between(const std::vector<Period>& periods);
 
 }  // namespace wharf::archive

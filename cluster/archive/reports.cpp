@@ -45,7 +45,8 @@ uint64_t log_bytes_in(Catalog& catalog) {
 
 std::string contents_as_text(Catalog& catalog) {
   std::string text;
-  for (const Period& period : periods_in(catalog)) {
+  const std::vector<Period> periods = periods_in(catalog);
+  for (const Period& period : periods) {
     text += fmt::format(
         "restorable  from {} to {}{}\n", text_of(period.first), text_of(period.last),
         period.parts_from ? ", which went its own way after " + cli::point_text(*period.parts_from) : "");
@@ -57,14 +58,19 @@ std::string contents_as_text(Catalog& catalog) {
   }
   text +=
       fmt::format("log         {} objects, {}\n", catalog.logs().size(), size_text(log_bytes_in(catalog)));
+  for (const Gap& gap : gaps_between(periods))
+    text += fmt::format("GAP         from {} to {}\n", text_of(gap.from), text_of(gap.to));
   for (const std::string& damage : catalog.damage())
     text += "DAMAGE      " + cli::without_controls(damage) + "\n";
   return text;
 }
 
 std::string contents_as_json(Catalog& catalog) {
-  Json periods = Json::array(), bases = Json::array();
-  for (const Period& period : periods_in(catalog)) {
+  Json periods = Json::array(), bases = Json::array(), gaps = Json::array();
+  const std::vector<Period> restorable = periods_in(catalog);
+  for (const Gap& gap : gaps_between(restorable))
+    gaps.push_back({{"from", json_of(gap.from)}, {"to", json_of(gap.to)}});
+  for (const Period& period : restorable) {
     periods.push_back(
         {{"from", json_of(period.first)},
          {"to", json_of(period.last)},
@@ -77,6 +83,7 @@ std::string contents_as_json(Catalog& catalog) {
                  {"bases", bases},
                  {"log_objects", catalog.logs().size()},
                  {"log_bytes", log_bytes_in(catalog)},
+                 {"gaps", gaps},
                  {"damage", catalog.damage()}});
 }
 

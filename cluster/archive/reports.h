@@ -2,7 +2,7 @@
 #pragma once
 
 #include "archive/periods.h"
-#include "archive/status.h"
+#include "files/archive_status.h"
 
 namespace wharf::archive {
 

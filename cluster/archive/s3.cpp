@@ -6,6 +6,7 @@
 #include <mutex>
 #include <pugixml.hpp>
 
+#include "archive/pipeline.h"
 #include "archive/s3_settings.h"
 #include "platform/process.h"
 
@@ -187,7 +188,11 @@ class Bucket final : public Store {
     return reply.status == 404 ? std::nullopt : std::optional(std::move(reply.body));
   }
 
-  void remove(const std::string& name) override { send({"DELETE", name}); }
+  void remove(const std::vector<std::string>& names) override {
+    Pipeline<Reply> removals(requests_at_once, [](const Reply& /*reply*/) {});
+    for (const std::string& name : names) removals.add([this, &name] { return send({"DELETE", name}); });
+    removals.finish();
+  }
 
   std::vector<Listed> list(const std::string& folder) override {
     const std::string prefix = settings_.prefix + folder + "/";

@@ -19,8 +19,9 @@ void check_settings(const StoreOptions& options) {
 }
 
 std::unique_ptr<Store> open_store(const StoreOptions& options) {
+  if (options.place.starts_with("s3://")) return open_s3(options);
   check_settings(options);
-  return options.place.starts_with("s3://") ? open_s3(options) : open_folder(options);
+  return open_folder(options);
 }
 
 }  // namespace wharf::archive

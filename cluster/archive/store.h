@@ -28,7 +28,8 @@ class Store {
   // Durably, and in one step. If it throws, the object may still appear, at any later time.
   virtual void put(const std::string& name, ByteSpan bytes) = 0;
   virtual std::optional<std::string> get(const std::string& name) = 0;
-  virtual void remove(const std::string& name) = 0;  // it need not exist
+  virtual void remove(
+      const std::vector<std::string>& names) = 0;  // durably, in any order. They need not exist
   // All that is under a folder, by name. Of objects that are put meanwhile in that order, it gives only the first ones.
   virtual std::vector<Listed> list(const std::string& folder) = 0;
   // An object's file, if it has one, for the rights of what is restored from it.

@@ -62,7 +62,7 @@ class Pruner {
     for (const Base& base : catalog_.bases()) {
       if (!kept_bases_.contains(base.name.id)) remove({base.name.text()});
     }
-    removals_.finish();
+    finish_removals();
     read_holds();
     remove_parts();
     for (const LogObject& log : catalog_.logs()) {
@@ -76,7 +76,7 @@ class Pruner {
         if (const auto name = parse<PartialName>(file.name); name && has_lapsed(name->time)) remove(file);
       }
     }
-    removals_.finish();
+    finish_removals();
     return pruned_;
   }
 
@@ -164,10 +164,14 @@ class Pruner {
   }
 
   void remove(const Listed& object) {
-    removals_.add([this, object] {
-      if (!is_dry_run_) store_.remove(object.name);
-      return object.bytes;
-    });
+    doomed_.push_back(object.name);
+    ++pruned_.objects;
+    pruned_.bytes += object.bytes;
+  }
+
+  void finish_removals() {
+    if (!is_dry_run_) store_.remove(doomed_);
+    doomed_.clear();
   }
 
   Store& store_;
@@ -181,10 +185,7 @@ class Pruner {
   std::set<const LogObject*> kept_logs_;
   std::vector<HoldName> holds_;
   Pruned pruned_;
-  Pipeline<uint64_t> removals_{requests_at_once, [this](uint64_t bytes) {
-                                 ++pruned_.objects;
-                                 pruned_.bytes += bytes;
-                               }};
+  std::vector<std::string> doomed_;
 };
 
 }  // namespace

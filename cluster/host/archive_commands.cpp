@@ -64,6 +64,7 @@ int list_contents(const Given& given, bool verifies) {
   if (verifies) {
     const Found latest = find_goal(catalog, {});
     if (catalog.path_to(latest.commit).bases.empty()) fail_unreachable(catalog, {}, latest);
+    if (!gaps_between(periods_in(catalog)).empty()) return cli::has_problems;
   }
   return cli::success;
 }
@@ -86,7 +87,7 @@ void prune_archive(const Given& given) {
 
 int show_status(const Given& given) {
   std::vector<Verdict> verdicts;
-  for (const Status& status : read_statuses(given.database))
+  for (const Status& status : read_statuses(platform::resolve_path(given.database)))
     verdicts.emplace_back(status, given.lag_seconds_max);
   if (verdicts.empty())
     fail(Errc::not_found, given.database,
@@ -113,14 +114,14 @@ void take_base(const Given& given) {
 
 void forget_archive(const Given& given) {
   if (!given.store.place.empty()) {
-    if (remove_statuses(given.database, given.store.place) == 0)
+    if (remove_statuses(platform::resolve_path(given.database), given.store.place) == 0)
       fail(Errc::not_found, given.database,
            "has no such archive; give its place as `wharf archive status` does");
-    if (!read_statuses(given.database).empty()) return;
+    if (!read_statuses(platform::resolve_path(given.database)).empty()) return;
   }
   Database database = Database::open(given.database, {.create = false, .local_reads = true});
   replica::keep_log_of_lone(Database::State::engine_behind(database).pager(), 0);
-  remove_statuses(given.database, std::nullopt);
+  remove_statuses(platform::resolve_path(given.database), std::nullopt);
   database.close();
 }
 

@@ -72,6 +72,20 @@ void remove_if_abandoned(const Path& path, PendingFile::Leftovers& found) {
   }
 }
 
+// Pacing protects commits on a local disk, and a cloud mount may refuse a second open.
+std::unique_ptr<PacedWriter> paced(File file) {
+  std::optional<File> waiter;
+  if (file.file_system() != platform::FileSystemKind::network) waiter = File::open(file.path(), Access::read);
+  return PacedWriter::create(std::move(file), std::move(waiter));
+}
+
+File create_named(const Path& target, const std::string& name, std::span<const File* const> sources,
+                  platform::GivenTo owner) {
+  std::optional<File> file = File::create_for(target, target.with_name(name), sources, owner);
+  if (!file) fail_taken(target);
+  return std::move(*file);
+}
+
 // A file that is there already is never written to, since anyone may have made it and have it open.
 std::unique_ptr<PacedWriter> create_locked(const Path& target, std::span<const File* const> sources,
                                            platform::GivenTo owner) {
@@ -79,11 +93,7 @@ std::unique_ptr<PacedWriter> create_locked(const Path& target, std::span<const F
   std::optional<File> file = File::create_for(target, usual_name(target), sources, owner);
   if (!file) file = File::create_for(target, random_name(target, platform::random_u64()), sources, owner);
   if (!file || !try_hold(*file, LockKind::exclusive)) fail_taken(target);
-  // Pacing protects commits on a local disk, and a cloud mount may refuse a second open.
-  std::optional<File> waiter;
-  if (file->file_system() != platform::FileSystemKind::network)
-    waiter = File::open(file->path(), Access::read);
-  return PacedWriter::create(std::move(*file), std::move(waiter));
+  return paced(std::move(*file));
 }
 
 }  // namespace
@@ -101,6 +111,10 @@ PendingFile::Leftovers PendingFile::remove_leftovers(const Path& target) {
 
 PendingFile::PendingFile(Path path, std::span<const File* const> sources, platform::GivenTo owner)
     : path_(std::move(path)), writer_(create_locked(path_, sources, owner)) {}
+
+PendingFile::PendingFile(Path path, const std::string& temporary_name, std::span<const File* const> sources,
+                         platform::GivenTo owner)
+    : path_(std::move(path)), writer_(paced(create_named(path_, temporary_name, sources, owner))) {}
 
 PendingFile::~PendingFile() {
   unrecorded("the next output of that name removes it", [&] {

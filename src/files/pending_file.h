@@ -24,6 +24,9 @@ class PendingFile {
               platform::GivenTo owner = platform::GivenTo::sources_owner);
   PendingFile(platform::Path path, const platform::File* source)
       : PendingFile(std::move(path), std::span(&source, 1)) {}
+  // Under a temporary name that the caller has drawn, and tidies up after a kill. Several may then write one target at once.
+  PendingFile(platform::Path path, const std::string& temporary_name,
+              std::span<const platform::File* const> sources, platform::GivenTo owner);
   PendingFile(const PendingFile&) = delete;
   PendingFile& operator=(const PendingFile&) = delete;
   ~PendingFile();

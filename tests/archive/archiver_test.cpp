@@ -19,8 +19,10 @@ size_t count_of(const std::string& words, const std::string& text) {
 
 class Archivers : public Archive {
  protected:
-  size_t periods() const {
-    return count_of("restorable  from", expect_command({"archive", "verify", place_}, 0));
+  size_t periods(size_t gaps = 0) const {
+    const std::string output = expect_command({"archive", "verify", place_}, gaps == 0 ? 0 : 1);
+    EXPECT_EQ(count_of("GAP  ", output), gaps);
+    return count_of("restorable  from", output);
   }
   static void copy_database(const std::string& from, const std::string& to) {
     for (const char* suffix : {"", "-commits", "-note"}) {
@@ -68,7 +70,7 @@ TEST_F(Archivers, OneThatSleepsPastTheKeptLogReportsAGapAndTakesABase) {
   const State after = write();
   await_archived();
   expect_command({"archive", "status", path_}, 0, "gaps         1");
-  EXPECT_EQ(periods(), 2U);
+  EXPECT_EQ(periods(1), 2U);
   expect_command(restoring(lost.time), 1, before.point);
   expect_restores(before);
   expect_restores(after);
@@ -108,6 +110,47 @@ TEST_F(Archivers, GoOnWithoutAGapAfterCrashesThatFollowACompaction) {
   relay.stop();
   EXPECT_THAT(relay.log(), Not(HasSubstr("there is a gap")));
   expect_restores(state);
+}
+
+TEST_F(Archivers, ACompactedDatabaseKeepsItsLogUntilEveryArchiveHasIt) {
+  const std::string other_place = directory_.file("other");
+  write();
+  take_base();
+  expect_command({"archive", "base", path_, other_place}, 0);
+  const State before = write(5);
+  compact(database());
+  database_.reset();
+  Relay(path_, other_place).stop();
+  EXPECT_TRUE(fs::exists(path_ + "-commits"));
+  Relay(path_, place_).stop();
+  EXPECT_FALSE(fs::exists(path_ + "-commits"));
+
+  const State after = write(5);
+  Relay(path_, place_).stop();
+  EXPECT_EQ(periods(), 1U);
+  expect_restores(before);
+  expect_restores(after);
+}
+
+// timeout(1) sends it to its child, and then to their whole group.
+TEST_F(Archivers, StoreTheLastMomentsThoughSigtermComesTwice) {
+  write();
+  Relay relay(path_, place_, {"--archive-every", "1h"});
+  await("a base", [&] { return count_of("took a base", relay.log()) == 1; });
+  const State last = write();
+  for (int times = 0; times < 20; ++times) {
+    relay.signal(SIGTERM);
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
+  relay.stop();
+  expect_restores(last);
+}
+
+TEST_F(Archivers, RefuseAMissingDatabaseAndSayHowToMakeIt) {
+  const Finished finished = run({WHARF_RELAY, path_, "--archive", place_});
+  EXPECT_EQ(finished.status, 1);
+  EXPECT_THAT(finished.output, HasSubstr("no such database; check the path, or first run"));
+  EXPECT_FALSE(fs::exists(place_));
 }
 
 TEST_F(Archivers, GoOnFromABaseIfTheHeadIsLost) {
@@ -173,6 +216,35 @@ TEST_F(Archivers, KeepTheIdleTimeAtTheEndOfAHistoryThatIsLeft) {
   copy_database(directory_.file("copy"), path_);
   take_base();
   expect_restores(idle);
+}
+
+TEST_F(Archivers, KeepTheIdleTimeAfterTheBaseThatEndsAHistory) {
+  write();
+  database_.reset();
+  copy_database(path_, directory_.file("copy"));
+  write();
+  take_base();
+  const State idle(database());
+  Relay(path_, place_).stop();
+  database_.reset();
+  copy_database(directory_.file("copy"), path_);
+  take_base();
+  expect_restores(idle);
+  EXPECT_EQ(files_in("base").size(), 2U);
+}
+
+TEST_F(Archivers, SeeNoGapIfTheDatabaseIsRestoredToAnEarlyMomentAndThenToALaterOne) {
+  write(5);
+  take_base();
+  const std::array states{write(5), write(5)};
+  write(5);
+  Relay(path_, place_).stop();
+  for (const State& state : states) {
+    database_.reset();
+    expect_command({"restore", path_, "--replace", "--archive", place_, "--until", state.point}, 0);
+    take_base();
+  }
+  EXPECT_EQ(periods(), 3U);
 }
 
 TEST_F(Archivers, ATimeAtWhichTwoCopiesWereInUseIsAmbiguous) {

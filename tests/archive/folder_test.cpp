@@ -25,9 +25,24 @@ TEST_F(Archive, InAFolderARemovalIsSynced) {
   for (const char* name : {"pages/a/0", "pages/a/1"}) store->put(name, std::string_view("bytes"));
   std::vector<fs::path> folders;
   synced = &folders;
-  for (const char* name : {"pages/a/0", "pages/a/1", "pages/a/absent"}) EXPECT_NO_THROW(store->remove(name));
+  for (const char* name : {"pages/a/0", "pages/a/1", "pages/a/absent"})
+    EXPECT_NO_THROW(store->remove({name}));
   synced = nullptr;
   EXPECT_THAT(folders, testing::ElementsAre(pages / "a", pages / "a", pages));
+}
+
+TEST_F(Archive, InAFolderManyRemovalsShareOneSync) {
+  fs::create_directory(place_);
+  const fs::path pages = fs::canonical(place_) / "pages";
+  const std::unique_ptr<Store> store = open_store({place_});
+  for (const char* name : {"pages/a/0", "pages/a/1", "pages/b/0", "pages/b/1", "pages/b/2"})
+    store->put(name, std::string_view("bytes"));
+  std::vector<fs::path> folders;
+  synced = &folders;
+  EXPECT_NO_THROW(store->remove({"pages/a/0", "pages/b/0", "pages/a/1", "pages/b/1"}));
+  synced = nullptr;
+  EXPECT_THAT(folders, testing::ElementsAre(pages / "a", pages, pages / "b"));
+  EXPECT_EQ(files_in("").size(), 1U);
 }
 
 }  // namespace

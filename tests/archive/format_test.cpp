@@ -20,9 +20,9 @@ class InMemory final : public Store {
     const std::lock_guard lock(mutex_);
     return objects_.contains(name) ? std::optional(objects_[name]) : std::nullopt;
   }
-  void remove(const std::string& name) override {
+  void remove(const std::vector<std::string>& names) override {
     const std::lock_guard lock(mutex_);
-    objects_.erase(name);
+    for (const std::string& name : names) objects_.erase(name);
   }
   std::vector<Listed> list(const std::string& folder) override {
     const std::lock_guard lock(mutex_);

@@ -80,7 +80,7 @@ TEST_F(Pruning, RemovesAnUnfinishedBaseOnlyOnceItsHoldHasLapsed) {
   put_object(*store_, hold.text(), {});
   put_object(*store_, PartName{7, 0}.text(), {});
   EXPECT_EQ(prune(*store_, 0, false).objects, 0U);
-  store_->remove(hold.text());
+  store_->remove({hold.text()});
   hold.time -= HoldName::lifetime + 1;
   put_object(*store_, hold.text(), {});
   put_object(*store_, "base/" + PartialName{hold.time}.text(), {});

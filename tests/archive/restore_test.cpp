@@ -2,6 +2,8 @@
 #include <thread>
 
 #include "fixture.h"
+#include "formats/points.h"
+#include "history/tokens.h"
 
 namespace wharf::archive::test {
 namespace {
@@ -90,12 +92,26 @@ TEST_F(ThreeObjects, AMissingOneIsAGapWhoseEdgesAreNamed) {
   take_base();
   fs::remove(logs_[1]);
   for (const State& lost : {states_[2], states_[4]}) {
-    for (const std::string& until : {lost.time, lost.point})
+    const std::string ticket = std::to_string(token_of(cli::try_parse_point(lost.point).value()));
+    for (const std::string& until :
+         {lost.time, lost.point, ticket, "position:" + std::to_string(lost.position)})
       EXPECT_THAT(expect_command(restoring(until), 1, states_[1].point), HasSubstr(states_[5].point));
   }
   EXPECT_FALSE(fs::exists(restored_));
   expect_restores(states_[1]);
   expect_restores(states_[5]);
+}
+
+TEST_F(ThreeObjects, AnyMissingOneFailsAVerificationThoughALaterBaseIsWhole) {
+  take_base();
+  for (const std::string& log : logs_) {
+    fs::rename(log, directory_.file("aside"));
+    EXPECT_THAT(expect_command({"archive", "verify", place_}, 1),
+                testing::ContainsRegex("GAP .* to .*" + states_[5].point));
+    expect_command({"archive", "list", place_, "--json"}, 0, "\"gaps\": [\n");
+    fs::rename(directory_.file("aside"), log);
+  }
+  expect_command({"archive", "verify", place_}, 0);
 }
 
 TEST_F(ThreeObjects, AMissingLastOneIsNotTakenForTheEnd) {

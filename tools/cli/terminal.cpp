@@ -25,9 +25,9 @@ std::atomic<bool> stopping = false;
 void catch_signals() {
   struct sigaction action {};
   action.sa_handler = [](int /*signal*/) { stopping = true; };
+  sigaction(SIGTERM, &action, nullptr);
   action.sa_flags = SA_RESETHAND;
   sigaction(SIGINT, &action, nullptr);
-  sigaction(SIGTERM, &action, nullptr);
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
 }

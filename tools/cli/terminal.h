@@ -14,7 +14,8 @@ namespace wharf::cli {
 // Thrown when whoever reads our output has gone, which is no error.
 struct OutputClosed {};
 
-// Makes SIGINT and SIGTERM a request to stop. A second one ends the process at once.
+// Makes SIGINT and SIGTERM a request to stop. A second SIGINT ends the process at once. A second SIGTERM does not,
+// since timeout(1) always sends two.
 void catch_signals();
 bool stop_requested();
 void check_not_stopped();

@@ -1,6 +1,7 @@
 #include "workload/archivist.h"
 
 #include "api/state.h"
+#include "files/archive_status.h"
 #include "log/delta.h"
 #include "tree/page_use.h"
 #include "world.h"
@@ -45,7 +46,7 @@ void Archivist::archive(Database& database) try {
       }
       shadow = std::move(copy);
     }
-    shadows_[pager.path()] = std::move(*shadow);
+    report(pager, (shadows_[pager.path()] = std::move(*shadow)).last);
     world_.scheduler.sleep(static_cast<Nanos>(random.scaled(1, 10 * world_.plan.sync_time + 1)));
   }
 } catch (const Error& error) {
@@ -53,6 +54,14 @@ void Archivist::archive(Database& database) try {
   if (!says("keeps too little of its log") && !says("was being rewritten") &&
       !(says("or cannot be read") && world_.injector.has_had_io_error()))
     throw;
+}
+
+// Only some runs have a status, so that in the others a member's last close still removes its log.
+void Archivist::report(Pager& pager, Moment last) {
+  if (world_.plan.seed / 4 % 2 == 0) return;
+  reported_ = std::max(reported_, last.number);
+  archive::write_status(pager.files().main(),
+                        {.figures = {.last = last.point()}, .place = "the archive", .last_error = ""});
 }
 
 void Archivist::forget(Database& database) {
@@ -85,8 +94,9 @@ bool Archivist::catch_up(replica::Tap& tap, Shadow& shadow, CommitNumber until) 
         shadow.last.position == 0
             ? holds == Holds::too_old || shadow.last.number > tap.confirmed().commit
             : keeps_little(world_) || has_forgotten_ || world_.plan.rot_one_in != 0 ||
-                  world_.plan.actions[Action::compact] != 0 || world_.injector.disk_full_since(1) ||
-                  world_.injector.has_had_io_error() || !world_.history.descends_from(shadow.epoch);
+                  (world_.plan.actions[Action::compact] != 0 && shadow.last.number < reported_) ||
+                  world_.injector.disk_full_since(1) || world_.injector.has_had_io_error() ||
+                  !world_.history.descends_from(shadow.epoch);
     if (!is_excused)
       world_.violate("the log does not go on from commit ", shadow.last.number, ", which was archived");
     world_.count("archive.", "gaps");

@@ -28,6 +28,7 @@ class Archivist {
     std::vector<tree::Run> in_use{};  // of a copy, if they could be listed
   };
 
+  void report(Pager& pager, replica::Moment last);
   void forget(Database& database);
   Shadow take_copy(Pager& pager, replica::Tap& tap);
   bool catch_up(replica::Tap& tap, Shadow& shadow, CommitNumber until);
@@ -37,6 +38,7 @@ class Archivist {
   std::map<std::string, Shadow> shadows_;               // by the databases' paths
   std::map<CommitNumber, replica::Moment> in_cluster_;  // every commit that any host has archived
   uint64_t requests_begun_ = 0, requests_ended_ = 0, requests_revoked_ = 0;  // to keep the log
+  CommitNumber reported_ = 0;  // the highest in a status. An archiver that was paused can be behind it
   bool has_forgotten_ = false;
 };
 

@@ -1,6 +1,7 @@
-#include "archive/status.h"
+#include "files/archive_status.h"
 
-#include <fmt/format.h>
+#include <functional>
+#include <iomanip>
 
 namespace wharf::archive {
 namespace {
@@ -30,9 +31,8 @@ std::optional<Status> read_status(const platform::Path& path, uint64_t seed) {
   return std::nullopt;
 }
 
-void for_each_status(const std::filesystem::path& database,
+void for_each_status(const platform::Path& main,
                      const std::function<void(const platform::Path&, const Status&)>& visit) {
-  const platform::Path main = platform::resolve_path(database.string());
   for (const platform::Path& path : platform::neighbours_of(main)) {
     if (!path.name().starts_with(prefix_for(main))) continue;
     if (const std::optional<Status> status = read_status(path, checksum(main.name()))) visit(path, *status);
@@ -49,15 +49,16 @@ void write_status(const File& database, Status status) {
   store(bytes.data(), figures);
   const platform::Path& main = database.path();
   seal(bytes, checksum(main.name()));
-  const platform::Path path = main.with_name(
-      fmt::format("{}{:08x}", prefix_for(main), static_cast<uint32_t>(checksum(status.place))));
+  const platform::Path path =
+      main.with_name(concat(prefix_for(main), std::hex, std::setfill('0'), std::setw(8),
+                            static_cast<uint32_t>(checksum(status.place))));
   std::optional<File> file = File::open_found(path, Access::write);
   if (!file) file = File::create_like(path, database);
   if (!file || file->status().links != 1) fail(Errc::read_only, path, "cannot be written; remove it");
   file->write(0, bytes);
 }
 
-std::vector<Status> read_statuses(const std::filesystem::path& database) {
+std::vector<Status> read_statuses(const platform::Path& database) {
   std::vector<Status> statuses;
   for_each_status(database,
                   [&](const platform::Path& /*path*/, const Status& status) { statuses.push_back(status); });
@@ -65,7 +66,7 @@ std::vector<Status> read_statuses(const std::filesystem::path& database) {
   return statuses;
 }
 
-size_t remove_statuses(const std::filesystem::path& database, const std::optional<std::string>& place) {
+size_t remove_statuses(const platform::Path& database, const std::optional<std::string>& place) {
   size_t count = 0;
   for_each_status(database, [&](const platform::Path& path, const Status& status) {
     if (place.value_or(status.place) != status.place) return;

@@ -1,10 +1,11 @@
 // What archivers say of themselves, in a small file beside the database for each place. So monitoring can read it when
-// the place cannot be reached, and sees the lag grow when an archiver has died or hangs.
+// the place cannot be reached, and sees the lag grow when an archiver has died or hangs. The last close after a compaction reads
+// them too, since it must not remove commits that an archive lacks.
 #pragma once
 
-#include <filesystem>
-
-#include "archive/names.h"
+#include "log/record.h"
+#include "platform/file.h"
+#include "wharf/stats.h"
 
 namespace wharf::archive {
 
@@ -26,10 +27,10 @@ struct Status {
   std::string last_error;
 };
 
-// Neither syncs, and a file that a crash has damaged counts as none.
+// None syncs, and a file that a crash has damaged counts as none. The paths must have been resolved.
 void write_status(const platform::File& database, Status status);
-std::vector<Status> read_statuses(const std::filesystem::path& database);
+std::vector<Status> read_statuses(const platform::Path& database);
 // Of one place, or of all. It returns how many there were.
-size_t remove_statuses(const std::filesystem::path& database, const std::optional<std::string>& place);
+size_t remove_statuses(const platform::Path& database, const std::optional<std::string>& place);
 
 }  // namespace wharf::archive
