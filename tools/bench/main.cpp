@@ -98,13 +98,19 @@ class Program {
         ->add_option("--report-seconds", settings_.report_seconds,
                      "Life of a report's snapshot; 0 for no report")
         ->check(day);
+    command->add_option("--report-rate", settings_.report_rate, "Containers that a report scans each second")
+        ->check(CLI::Range(1e3, 1e8));
+    command->add_flag("--hold-snapshot", settings_.hold_snapshot,
+                      "One more report keeps one snapshot throughout. Faults stop it, but never kill it");
     CLI::Option* faults = command->add_flag("--faults", settings_.faults, "Stop and kill random workers");
     CLI::Option* deferred = command->add_option("--deferred", settings_.deferred,
                                                 "Commits that a worker may have waiting for the disk");
     command->add_option("--batch", settings_.batch, "Transactions in each call, at saturation")
         ->check(CLI::PositiveNumber)
         ->needs(deferred);
-    command->add_option("--timeline", settings_.timeline, "Write one CSV row a second to this file");
+    command->add_option("--timeline", settings_.timeline, "Write the run's progress to this file, as CSV");
+    command->add_option("--row-seconds", settings_.row_seconds, "The time that each row of progress covers")
+        ->check(CLI::PositiveNumber);
     command->add_option("--record", settings_.record,
                         "Keep the acknowledgements in this directory, for `check`");
     command->add_option("--timeout", settings_.store.timeout_seconds, "The store's timeout, in seconds")

@@ -195,6 +195,8 @@ struct Board {
   // The clock in keys runs only during runs, so that keys are dense and a check can split them evenly.
   uint64_t clock_at(uint64_t time_ns) const { return first_clock_ns + (time_ns - start_ns); }
   bool is_writer(size_t member) const { return roles[member] < Role::report; }
+  // The report of --hold-snapshot. Only the monitor comes after it.
+  size_t holder() const { return settings.hold_snapshot ? roles.size() - 2 : SIZE_MAX; }
   // The arrival after the one due at `due_ns`. It depends on nothing else, so a restart loses no state.
   uint64_t next_arrival_ns(size_t worker, uint64_t due_ns) const;
   uint64_t oldest_unserved_ns(size_t worker) const;

@@ -35,7 +35,7 @@ void Faults::tick(uint64_t time_ns) {
   }
   if (time_ns >= next_kill_ns_) {
     next_kill_ns_ += kill_period_ns;
-    if (const auto victim = pick_running_victim()) strike(*victim, SIGKILL);
+    if (const auto victim = pick_running_victim(run_.board().holder())) strike(*victim, SIGKILL);
   }
 }
 
@@ -43,11 +43,11 @@ void Faults::resume_all() {
   for (const auto& [time_ns, victim] : std::exchange(resumptions_, {})) strike(victim, SIGCONT);
 }
 
-std::optional<size_t> Faults::pick_running_victim() {
+std::optional<size_t> Faults::pick_running_victim(size_t spared) {
   const Board& board = run_.board();
   std::vector<size_t> running;
   for (size_t member = 0; member < board.roles.size(); ++member) {
-    if (board.roles[member] <= Role::report && !board.slots[member].absences.ongoing())
+    if (board.roles[member] <= Role::report && member != spared && !board.slots[member].absences.ongoing())
       running.push_back(member);
   }
   for (size_t other = board.roles.size(); other < board.roles.size() + others_.count; ++other) {

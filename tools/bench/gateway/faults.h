@@ -22,7 +22,7 @@ class Faults {
 
  private:
   // The others are numbered after the members.
-  std::optional<size_t> pick_running_victim();
+  std::optional<size_t> pick_running_victim(size_t spared = SIZE_MAX);
   void strike(size_t victim, int signal, const char* mark = "");
 
   Run& run_;

@@ -7,7 +7,6 @@ namespace bench::gateway {
 namespace {
 
 constexpr uint64_t batch_rows = 1000;
-constexpr uint64_t batch_ns = second_ns * batch_rows / report_rows_per_second;
 constexpr uint64_t hottest_sampled = 32;
 
 struct Acknowledged {
@@ -83,6 +82,7 @@ class Report {
   // Returns how many rows it scanned. After a delay it hurries to catch up.
   uint64_t scan_for(uint64_t duration_ns) {
     const uint64_t begin_ns = now_ns();
+    const uint64_t batch_ns = from_seconds(batch_rows / board_.settings.report_rate);
     uint64_t batches = 0;
     for (; now_ns() < begin_ns + duration_ns; sleep_until(begin_ns + ++batches * batch_ns)) {
       sample(next_container_);

@@ -11,10 +11,13 @@ namespace bench::gateway {
 struct Settings : CommonSettings {
   double rate = 0;
   double report_seconds = 60;
+  double report_rate = 200'000;
+  bool hold_snapshot = false;
   bool faults = false;
   size_t deferred = 0;
   size_t batch = 1;
   std::filesystem::path timeline;
+  uint64_t row_seconds = 1;
   std::filesystem::path record;
   double memory_gb = 0;
   std::filesystem::path cgroup_parent;

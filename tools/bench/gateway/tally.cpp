@@ -124,7 +124,7 @@ Json tally_endurance(const Board& board, bool backlog_grew) {
   const bool has_report = board.settings.report_seconds > 0;
   const Slot& report = board.slots[board.writer_count];
   const double pace = std::min(
-      1.0, ratio(report.best_report_rows.get(), board.settings.report_seconds * report_rows_per_second));
+      1.0, ratio(report.best_report_rows.get(), board.settings.report_seconds * board.settings.report_rate));
   Json reasons = Json::array();
   if (*board.stats && (*board.stats)->log_resets < sustained_resets_min)
     reasons.push_back("under ten log resets");

@@ -1,5 +1,7 @@
 #include "gateway/timeline.h"
 
+#include <cstdlib>
+
 #include "harness/system.h"
 
 namespace bench::gateway {
@@ -13,7 +15,9 @@ Timeline::Timeline(const Board& board, const Store& store) : board_(board), stor
   const auto& path = board.settings.timeline;
   if (path.empty()) return;
   file_.open(path);
-  file_ << "second,commits,p50_ms,p99_ms,max_ms,log_mb,backlog_mb,side_mb,log_resets,faults" << std::endl;
+  file_ << "second,commits,p50_ms,p99_ms,max_ms,log_mb,backlog_mb,side_mb,log_resets,main_mb,retained_mb,"
+           "load,faults"
+        << std::endl;
   if (!file_) throw std::runtime_error("cannot write " + path.string());
 }
 
@@ -21,7 +25,8 @@ void Timeline::tick(uint64_t time_ns) {
   const uint64_t due = (time_ns - board_.start_ns) * samples_per_second / second_ns;
   if (due == samples_due_) return;
   sample(time_ns);
-  if (due / samples_per_second > samples_due_ / samples_per_second) write_row(due / samples_per_second);
+  const uint64_t per_row = samples_per_second * board_.settings.row_seconds;
+  if (due / per_row > samples_due_ / per_row) write_row(due / samples_per_second);
   samples_due_ = due;
 }
 
@@ -45,7 +50,8 @@ void Timeline::write_row(uint64_t second) {
   }
   const Histogram waits = all_waits.since(waits_before_);
   waits_before_.add(waits);
-  const uint64_t commits = committed - std::exchange(committed_before_, committed);
+  const uint64_t commits =
+      (committed - std::exchange(committed_before_, committed)) / board_.settings.row_seconds;
   const Sample& latest = samples_.back();
   std::string marks;
   for (const auto& [text, count] : std::exchange(recent_marks_, {})) {
@@ -54,9 +60,13 @@ void Timeline::write_row(uint64_t second) {
   fmt::print(stderr, "{:4} s {:7} commits/s  p99 {:8.2f} ms  log {:6.1f} MB {:5} resets  {}\n", second,
              commits, to_ms(waits.quantile_ns(0.99)), to_mb(latest.log_bytes), latest.log_resets, marks);
   if (!file_.is_open()) return;
-  file_ << fmt::format("{},{},{},{},{},{},{},{},{},{}", second, commits, to_ms(waits.quantile_ns(0.5)),
-                       to_ms(waits.quantile_ns(0.99)), to_ms(waits.max_ns()), to_mb(latest.log_bytes),
-                       to_mb(latest.backlog_bytes), to_mb(latest.side_bytes), latest.log_resets, marks)
+  double load = 0;
+  getloadavg(&load, 1);
+  file_ << fmt::format("{},{},{},{},{},{},{},{},{},{},{},{:.1f},{}", second, commits,
+                       to_ms(waits.quantile_ns(0.5)), to_ms(waits.quantile_ns(0.99)), to_ms(waits.max_ns()),
+                       to_mb(latest.log_bytes), to_mb(latest.backlog_bytes), to_mb(latest.side_bytes),
+                       latest.log_resets, to_mb(store_.main_bytes()), to_mb(latest.retained_bytes), load,
+                       marks)
         << std::endl;
 }
 

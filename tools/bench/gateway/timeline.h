@@ -7,7 +7,7 @@
 
 namespace bench::gateway {
 
-// Follows a run from the driver: samples the files ten times a second, and each second prints a line of
+// Follows a run from the driver: samples the files ten times a second, and every --row-seconds prints a line of
 // progress and writes a row of the --timeline file.
 class Timeline {
  public:

@@ -5,8 +5,6 @@
 
 namespace bench::gateway {
 
-inline constexpr uint64_t report_rows_per_second = 200'000;
-
 // Serves one scanner's, billing's or customs worker's arrivals until it is killed. With `only_container`,
 // every transaction is on that one.
 [[noreturn]] void run_writer(Board& board, size_t worker, Connection& connection,

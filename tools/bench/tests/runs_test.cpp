@@ -24,6 +24,18 @@ TEST_F(Runs, TheSameDataTakesRunAfterRunWithFaults) {
   EXPECT_EQ(gateway::check_record(settings_)["events_checked"], second["events_checked"]);
 }
 
+TEST_F(Runs, AHeldSnapshotIsCheckedAndARowMayCoverSeveralSeconds) {
+  settings_.hold_snapshot = true;
+  settings_.seconds = 4.5;
+  settings_.report_rate = 10'000;
+  settings_.report_seconds = 0;
+  settings_.row_seconds = 2;
+  settings_.timeline = temp_.file("timeline.csv");
+  EXPECT_GT(run_correctly()["samples_checked"], 0);
+  std::ifstream timeline(settings_.timeline);
+  EXPECT_EQ(std::count(std::istreambuf_iterator(timeline), {}, '\n'), 3);
+}
+
 TEST_F(Runs, BatchesGiveRightAnswersUnderFaults) {
   settings_.faults = true;
   settings_.rate = 0;
