@@ -175,11 +175,11 @@ void fill_holes(const Region& region, const platform::File& file) {
   }
 }
 
-// An image's worth more is for the file system's own records, and for the page or two that an erase can add.
+// Up to an image's worth more is for the file system's own records, and for the page or two that an erase can add.
 uint64_t spare_bytes_for(uint32_t page_bytes, uint32_t segment_bytes, PageId pages) {
   const Grid grid(page_bytes, segment_bytes);
   return grid.offset_of_block(grid.blocks_for(least_log_bytes(page_bytes, segment_bytes, pages)) +
-                              grid.group_pages);
+                              std::min(pages + grid.group_pages / 2, grid.group_pages));
 }
 
 }  // namespace
