@@ -1,10 +1,12 @@
 // Opening a database where the disk, the file system or the other processes are not as usual.
 #include <fcntl.h>
+#include <sys/mount.h>
 #include <sys/stat.h>
 
 #include "operations/fixture.h"
 #include "pager/pager.h"
 #include "platform/calls.h"
+#include "platform/instrumented/hooks.h"
 
 namespace wharf::test {
 namespace {
@@ -206,6 +208,55 @@ TEST_F(UnusualHost, ProgramsThatNeverCloseLeaveFewSlotsBehind) {
     ASSERT_TRUE(child.is_killed());
   }
   EXPECT_LE(region.slot_count(), idle + idle / 8);
+}
+
+TEST_F(UnusualHost, ProgramsThatCommitAndNeverCloseDoNotGrowTheSharedMemory) {
+  std::vector<Database> idle;
+  while (idle.size() < 48) idle.emplace_back(Database::open(path_)).table("t");
+  const auto memory_after = [&](int programs) {
+    for (int program = 0; program < programs; ++program) {
+      const Rows rows = {{"row", std::string(300'000, static_cast<char>(program + 1))}};
+      crash_after(path_, {}, [&](Database& database) { put_rows(database, "t", rows); });
+    }
+    struct stat status {};
+    EXPECT_EQ(stat(memory_path(path_).c_str(), &status), 0);
+    return status.st_blocks * 512;
+  };
+  const int64_t early = memory_after(20);
+  EXPECT_LE(memory_after(80), early + 5'000'000);  // a buffer left by each would make 24 MB
+}
+
+TEST_F(UnusualHost, AClosedDatabaseOfOneRowTakesUnderAMegabyte) {
+  put_rows(Database::open(path_), "t", contents_.at("t"));
+  EXPECT_LT(fs::file_size(path_), 1'000'000);
+}
+
+TEST_F(UnusualHost, AReaderLeavesALargeFileInAContainersImageAndFollowsAWriterThatCopiesIt) {
+  if (!may_mount()) GTEST_SKIP() << "mounts are not permitted here";
+  in_child([&] {
+    enter_private_mounts();
+    ASSERT_EQ(mount("none", dir_.path().c_str(), "tmpfs", 0, nullptr), 0);
+    fs::current_path(dir_.path());
+    fs::create_directory("lower");
+    put_rows(Database::open("lower/db"), "t", {{"key", "0"}});
+    fs::resize_file("lower/db", 100'000'000);
+    if (platform::File::open("lower/db", platform::Access::read).value().provenance().born == 0)
+      return;                                         // an old kernel
+    platform::sleep_for(30 * platform::millisecond);  // file times are coarse
+    for (const char* name : {"upper", "work", "merged"}) fs::create_directory(name);
+    ASSERT_EQ(mount("none", "merged", "overlay", 0, "lowerdir=lower,upperdir=upper,workdir=work"), 0);
+
+    instrumented::always_choose("reader.map");
+    Database reader = Database::open("merged/db", {.read_only = true});
+    Snapshot held = reader.snapshot();
+    EXPECT_EQ(contents_of(reader.snapshot())["t"]["key"], "0");
+    EXPECT_FALSE(fs::exists("upper/db"));
+    for (int round = 1; round < 5; ++round) {
+      put_rows(Database::open("merged/db"), "t", {{"key", std::to_string(round)}});
+      EXPECT_EQ(contents_of(reader.snapshot())["t"]["key"], std::to_string(round));
+    }
+    EXPECT_EQ(contents_of(std::move(held))["t"]["key"], "0");
+  });
 }
 
 }  // namespace

@@ -56,7 +56,35 @@ struct statfs file_system_of(int descriptor, const Path& path) {
   return status;
 }
 
+FileTime time_of(statx_timestamp stamp) {
+  return stamp.tv_sec * second + stamp.tv_nsec;
+}
+
+// Of the top directory of the mount that `directory` is in. 0 if the system will not say.
+FileTime birth_of_mount(int directory) {
+  for (std::string way = ".";; way += "/..") {  // a way that has grown too long is refused
+    struct statx status {};
+    if (statx(directory, way.c_str(), 0, STATX_BTIME, &status) != 0 || (status.stx_mask & STATX_BTIME) == 0 ||
+        (status.stx_attributes_mask & mount_root_attribute) == 0)
+      return 0;
+    if ((status.stx_attributes & mount_root_attribute) != 0) return time_of(status.stx_btime);
+  }
+}
+
 }  // namespace
+
+// The kernel does not tell a file's layer. But an overlay's top directory has the upper layer's time of birth, and
+// whatever is in that layer has changed since.
+uint64_t bytes_copied_to_write(const Path& path) {
+  const At at(path);
+  Description directory;
+  struct statx status {};
+  if (!open_parent(directory, at, O_PATH) ||
+      static_cast<uint32_t>(file_system_of(directory.descriptor(), path).f_type) != overlay ||
+      statx(at.directory, at.name, AT_SYMLINK_NOFOLLOW, STATX_SIZE | STATX_CTIME, &status) != 0)
+    return 0;
+  return time_of(status.stx_ctime) < birth_of_mount(directory.descriptor()) ? status.stx_size : 0;
+}
 
 uint64_t File::disk_room() const {
   const struct statfs status = file_system_of(descriptor_, path_);

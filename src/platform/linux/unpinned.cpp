@@ -12,8 +12,8 @@ namespace {
 
 constexpr size_t one_page = 1;  // the kernel rounds it up
 
-long map_one_page(int protection, int flags, int descriptor) {
-  return syscall(SYS_mmap, nullptr, one_page, protection, flags, descriptor, 0L);
+long map_one_page(int protection, int flags, int descriptor, uint64_t offset = 0) {
+  return syscall(SYS_mmap, nullptr, one_page, protection, flags, descriptor, offset);
 }
 
 }  // namespace
@@ -28,8 +28,8 @@ bool pins_new_mappings() {
 }
 
 // A mapping stays unlocked as it grows, so only one page ever counts towards the limit on locked memory.
-void* map_unpinned(void* at, size_t size, int protection, int flags, int descriptor) {
-  const long page = map_one_page(protection, flags, descriptor);
+void* map_unpinned(void* at, size_t size, int protection, int flags, int descriptor, uint64_t offset) {
+  const long page = map_one_page(protection, flags, descriptor, offset);
   if (page == -1) return MAP_FAILED;
   syscall(SYS_munlock, page, one_page);
   const long moves = MREMAP_MAYMOVE | (at != nullptr ? MREMAP_FIXED : 0);

@@ -3,12 +3,13 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 
 namespace wharf::platform {
 
 bool pins_new_mappings();
 
 // Like mmap from offset 0, in place of whatever is at `at` unless that is null. Not for shared anonymous memory.
-void* map_unpinned(void* at, size_t size, int protection, int flags, int descriptor);
+void* map_unpinned(void* at, size_t size, int protection, int flags, int descriptor, uint64_t offset = 0);
 
 }  // namespace wharf::platform

@@ -85,8 +85,8 @@ Claims::Claims(Pager& pager, MutableBytes shared)
 
 MutableBytes Claims::keys_in(uint32_t seat) const {
   if (const uint64_t word = shared_.seats[seat].buffer.load(); word != 0) {
-    const Region& region = pager_.log().region();
-    return {region.staging((word & ~size_bits_mask) / 8), uint64_t{1} << (word & size_bits_mask)};
+    const uint64_t size = uint64_t{1} << (word & size_bits_mask);
+    return {pager_.log().region().staging((word & ~size_bits_mask) / 8, size), size};
   }
   const size_t bytes = first_buffers_.size() / seat_count;
   return first_buffers_.subspan(seat * bytes, bytes);

@@ -142,7 +142,7 @@ void check_limits(const std::vector<Process>& processes, uint64_t main_file_byte
        "Raise MemoryMax, --memory or `ulimit -d`. Any one container may be charged for all the shared "
        "memory."},
       {"address space", address_space_of, 64 * gibibyte, true,
-       "Remove `ulimit -v` or LimitAS, since a handle reserves far more than it uses. Limit memory by "
+       "Remove `ulimit -v` or LimitAS, since fast reads map far more than they use. Limit memory by "
        "control group instead."},
       {"file size", file_size_of, Options().log_bytes_max, true, "Raise `ulimit -f` or LimitFSIZE."},
   });

@@ -1,0 +1,85 @@
+// What a handle takes of its process's memory and address space.
+#include <gtest/gtest.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <deque>
+#include <fstream>
+
+#include "commit/commit_loop.h"
+#include "pager/pager.h"
+#include "support/child.h"
+#include "support/temp_dir.h"
+#include "wharf/wharf.h"
+
+namespace wharf {
+namespace {
+
+class Footprint : public testing::Test {
+ protected:
+  static void put(Database& database, const std::string& key) {
+    database.update(
+        [&](Transaction& transaction) { transaction.put(transaction.create_table("t"), key, "value"); });
+  }
+
+  test::TempDir directory_;
+  const std::string path_ = directory_.file();
+};
+
+TEST_F(Footprint, AGigabyteOfAddressSpaceIsEnough) {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+  GTEST_SKIP() << "the sanitizers keep the address space for themselves";
+#endif
+  test::Child child([&] {
+    rlim_t pages_mapped = 0;
+    std::ifstream("/proc/self/statm") >> pages_mapped;
+    const rlim_t bytes = pages_mapped * getpagesize() + (1 << 30);
+    const rlimit limit{bytes, bytes};
+    ASSERT_EQ(setrlimit(RLIMIT_AS, &limit), 0);
+    Database database = Database::open(path_);
+    put(database, "key");
+    database.checkpoint();
+    const Table table = database.table("t");
+    EXPECT_EQ(database.snapshot().get(table, "key"), "value");
+  });
+  EXPECT_TRUE(child.succeeds()) << child.ending();
+}
+
+TEST_F(Footprint, AHandleReadsAndFlushesARecordThatIsStagedBeyondWhatItHasMapped) {
+  Pager early(path_, {}), writer(path_, {});
+  std::vector<Pager::LanePtr> lanes;  // each takes a new buffer
+  for (const PageId page : {7, 8}) {
+    writer.log().region().allocate_staging(uint64_t{1} << 28);
+    const auto build = [&](PageEditor& pages) { return pages.create(page), *pages.edit(page) = 'x', true; };
+    order_edits(lanes.emplace_back(writer.lane())->committer(), build, writer.deadline());
+    const Pager::LanePtr reader = early.lane();
+    reader->pin(Start::ordered);
+    EXPECT_EQ(*reader->read(page).body(), 'x');
+    const OwnSlot slot(early.log().region());
+    Flusher(early.log(), slot).await(early.ordered(), early.deadline());
+  }
+}
+
+TEST_F(Footprint, ALaneInALargeCrowdCachesFewPages) {
+  constexpr PageId first = 10, count = 300;
+  Pager pager(path_, {});
+  const auto build = [&](PageEditor& pages) {
+    for (PageId page = first; page < first + count; ++page) pages.create(page);
+    return true;
+  };
+  order_edits(pager.lane()->committer(), build, pager.deadline());
+  const auto pages_cached = [&] {
+    PageCache cache(pager.log(), pager.files(), Geometry().cache_pages);
+    for (PageId read = 0; read < 3 * count; ++read) cache.read(first + read % count, pager.ordered(), false);
+    PageId cached = 0;
+    for (PageId page = first; page < first + count; ++page) cached += cache.has(page) ? 1 : 0;
+    return cached;
+  };
+  EXPECT_EQ(pages_cached(), count);
+  std::deque<OwnSlot> crowd;
+  while (crowd.size() < 1000) crowd.emplace_back(pager.log().region());
+  EXPECT_LE(pages_cached(), 64);
+}
+
+}  // namespace
+}  // namespace wharf
