@@ -8,6 +8,7 @@
 #include "base/hooks.h"
 #include "checkpoint/load.h"
 #include "files/file_header.h"
+#include "files/marks.h"
 #include "store/root_writer.h"
 
 namespace wharf {
@@ -19,6 +20,7 @@ constexpr uint32_t growth_share = 64;                    // of the file, up to a
 constexpr uint32_t recent_growth_share = 4;              // or of what it has grown by in this session
 constexpr platform::Nanos slow_sync = platform::second;  // after which it grows by a zone
 constexpr uint64_t unused_segments_max = 2;
+constexpr uint64_t roomy_disk_bytes = 16 << 20;
 constexpr uint64_t bytes_for_a_name = 512 << 10;  // left free for the rename of a new file
 
 uint32_t groups_below(const Grid& grid, PageId page_limit) {
@@ -120,6 +122,9 @@ bool lower(Atomic<Word>& word, Word value) {
 
 // Through the reader, so that the writers still hear of a failed write of theirs. One may be reported here.
 void sync_allocation(const Region& region, const FileSet& files) {
+  // As a rule the last session left the reserve allocated, and the in-use mark has synced that.
+  if (space_digest(files.main()) == region->marks.synced_space.load() && region->checkpoint.doubt.key() == 0)
+    return reached("room.was_allocated");
   const platform::Nanos began = platform::now();
   if (!succeeds([&] { files.main_reader().sync(); })) files.main_reader().sync();
   region->checkpoint.room.growth_is_slow.set(platform::now() - began >= slow_sync ? 1 : 0);
@@ -219,6 +224,15 @@ void recover_room(const Region& region, const platform::File& file, const Root& 
   room.end.store(std::min<uint64_t>(root.end, file_blocks));
   room.blocks_allocated.store(room.end.load());
   room.blocks_at_start.set(std::min(file_blocks, blocks_needed(region)));
+}
+
+void count_on_spare(const Region& region, const FileSet& files) {
+  const platform::FileStatus status = files.main().status();
+  const uint64_t needed =
+      grid_of(region).offset_of_block(blocks_needed(region)) +
+      least_log_bytes(region.page_bytes(), region.header().segment_bytes, stored_pages(region));
+  if (std::min(status.size, status.allocated) >= needed && files.main().disk_room() >= roomy_disk_bytes)
+    region->segments.has_spare.set(1);
 }
 
 bool should_empty(const Log& log) {

@@ -40,6 +40,8 @@ namespace wharf {
 uint64_t allocate_first_reserve(const platform::File& file);
 // For the first opener, after the log's recovery.
 void recover_room(const Region& region, const platform::File& file, const Root& root);
+// For the first opener of a closed file: lets the log put off its reserve, if the file has its spare (log/segments.h).
+void count_on_spare(const Region& region, const FileSet& files);
 // Allocates what a first commit needs in the log, before a checkpoint can take that room. Returns whether
 // the opener should checkpoint alone: the log lacks it, or is mostly the unused ends of segments, as when one
 // session after another commits a little and dies.

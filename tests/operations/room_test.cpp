@@ -239,6 +239,21 @@ TEST_F(SmallDisk, ThatFillsBeforeASessionsFirstCheckpointTakesOverwritesToo) {
   });
 }
 
+TEST_F(SmallDisk, ThatFillsWhileTheLogHasPutOffItsReserveTakesOverwritesOrACleanClose) {
+  on_disk("size=40m", [&] {
+    for (const uint64_t later_commits : {0, 300}) {
+      Database database = open();
+      put_rows(database, "t", {{key_of(0), concat(later_commits)}});
+      EXPECT_LE(fs::file_size(path_ + "-commits"), segment_stride(options_.geometry.segment_bytes));
+      fill_disk();
+      for (uint64_t turn = 0; turn < later_commits; ++turn) overwrite(database, turn);
+      database.close();
+      EXPECT_FALSE(fs::exists(path_ + "-commits"));
+      fs::remove(dir_.file("other"));
+    }
+  });
+}
+
 TEST_F(SmallDisk, ThatFillsAfterARestoreTakesOverwrites) {
   on_disk("size=12m", [&] {
     {

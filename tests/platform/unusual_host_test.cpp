@@ -231,6 +231,23 @@ TEST_F(UnusualHost, AClosedDatabaseOfOneRowTakesUnderAMegabyte) {
   EXPECT_LT(fs::file_size(path_), 1'000'000);
 }
 
+TEST_F(UnusualHost, OneSmallCommitSyncsNoReserveAndTakesOneSegment) {
+  for (const char* value : {"1", "2"}) put_rows(Database::open(path_), "t", {{"key", value}});
+  in_child([&] {
+    int syncs = 0;
+    calls.on_sync = [&, own = gettid()](int) {
+      if (gettid() == own) ++syncs;
+    };
+    const Database database = Database::open(path_);
+    put_rows(database, "t", {{"key", "3"}});
+    EXPECT_EQ(syncs, 4);  // the log's zeros and its header, the in-use mark, and the commit
+    const uint64_t one_segment = segment_stride(Geometry().segment_bytes);
+    EXPECT_LE(fs::file_size(path_ + "-commits"), one_segment);
+    put_rows(database, "t", {{"key", "4"}});
+    EXPECT_GT(fs::file_size(path_ + "-commits"), 3 * one_segment);
+  });
+}
+
 TEST_F(UnusualHost, AReaderLeavesALargeFileInAContainersImageAndFollowsAWriterThatCopiesIt) {
   if (!may_mount()) GTEST_SKIP() << "mounts are not permitted here";
   in_child([&] {

@@ -10,6 +10,8 @@ struct alignas(128) MarkState {
   Atomic<uint64_t> closing;  // the number of the newest closed mark, which may be yet to be written
   // The newest of those that a durable in-use mark overrides. If its writer stops, another writes it too.
   Atomic<uint64_t> reopened;
+  // The main file's space_digest just before that mark's sync. A death costs one sync of the reserve.
+  Atomic<uint64_t> synced_space;
   // Set for good by whoever finds another file's bytes in the main file (files/overwriting.h). After a death, the next
   // to look sets it.
   Atomic<uint64_t> overwritten;
