@@ -16,6 +16,7 @@ class Buffer {
   char* data() { return data_; }
   const char* data() const { return data_; }
   size_t size() const { return size_; }
+  size_t capacity() const { return capacity_; }
   MutableBytes span() { return {data(), size_}; }
 
   // Returns the added bytes. Earlier pointers into the buffer become invalid.

@@ -132,13 +132,13 @@ void LogChanges::for_each_page_in(uint32_t index, const Visit& visit) {
 // A holder may soon hand the sweep on, so it begins with a short range of pages, and doubles that each time.
 void LogChanges::list_more_from_index() {
   const uint32_t buckets = log_.region().header().index_buckets;
-  pages_ = std::vector<Link>();
+  pages_ = ScratchVector<Link>();
   preloaded_to_ = 0;
   platform::expect_faults();
   if (range_pages_ >= buckets) return list_laps();
   const uint32_t used = buckets_used(log_.region());
   const uint64_t end = listed_to_ + range_pages_;
-  std::vector<Link> pages;  // aside, or an error would leave a list that ends within a group
+  ScratchVector<Link> pages;  // aside, or an error would leave a list that ends within a group
   for (uint64_t page = listed_to_; page < end; ++page) {
     if (watched_from_ && reads_in_order_) return;
     if ((page & (buckets - 1)) >= used) continue;
@@ -158,7 +158,7 @@ void LogChanges::list_laps() {
   const uint32_t buckets = region.header().index_buckets;
   const uint32_t lap_pages = std::max(buckets, grid_.group_pages);
   const size_t count_max = sometimes("sweep.short_list") ? 1 : listed_pages_max;
-  std::map<uint32_t, std::vector<Link>> laps;
+  std::map<uint32_t, ScratchVector<Link>> laps;
   uint64_t limit = UINT64_MAX;
   size_t count = 0;
   const auto add = [&](const Link& link) {
@@ -185,7 +185,7 @@ void LogChanges::list_laps() {
 }
 
 // A list is cut only between groups.
-std::vector<Link>::const_iterator LogChanges::first_page_from(uint32_t group) {
+ScratchVector<Link>::const_iterator LogChanges::first_page_from(uint32_t group) {
   const uint64_t page = uint64_t{group} * grid_.group_pages;
   if (page < listed_from_ || page > listed_to_ || std::exchange(has_turned_cold_, false)) {
     pages_.clear();

@@ -22,6 +22,8 @@ class LogChanges {
              std::function<void()> show_progress);
 
   bool covers(LogPosition begin, LogPosition end) const { return begin == begin_ && end == end_; }
+  // Whether it has had to read the whole stretch from the disk, as a successor would again.
+  bool was_cold() const { return are_sorted_ && waits_ != 0; }
 
   // The next that has changes. It may also stop at one that has changed only since the stretch.
   std::optional<uint32_t> next_group(uint32_t from);
@@ -36,7 +38,7 @@ class LogChanges {
   uint32_t find_versions(uint32_t group, const Snapshots& snapshots, GroupVersions& versions);
 
  private:
-  std::vector<Link>::const_iterator first_page_from(uint32_t group);
+  ScratchVector<Link>::const_iterator first_page_from(uint32_t group);
   bool list_more_from_log();
   void list_more();
   void sample_index();
@@ -58,7 +60,7 @@ class LogChanges {
   std::function<void()> show_progress_;
   uint64_t range_pages_;  // to list next
   // The newest entry of each changed page from `listed_from_` up to `listed_to_`, by page.
-  std::vector<Link> pages_;
+  ScratchVector<Link> pages_;
   bool are_sorted_ = false;  // so that `staged` is where its oldest change lies in `sorted_`
   size_t preloaded_to_ = 0;  // in that list
   uint64_t listed_from_ = 0;

@@ -17,6 +17,7 @@ constexpr double speed_max = 1.5;
 // behind by a share of its pages.
 constexpr uint64_t windows_per_sweep = 2;
 constexpr double lag_per_doubling = 0.2;
+constexpr double lag_for_newcomer = 0.25;
 
 // In shares of the room. The log may get ahead by `allowance`, and by `earned` more over the sweep, before
 // commits are delayed, and by `ramp` more before they are delayed in full. The room is half of the cap, which
@@ -65,6 +66,10 @@ Pacing pace(const Load& load) {
           .delay = static_cast<Nanos>(std::min(delay, delay_max)),
           .patience =
               static_cast<Nanos>(easy_patience - (easy_patience - urgent_patience) * (urgent ? 1 : excess))};
+}
+
+bool needs_newcomer(const Load& load, const Pacing& pacing) {
+  return load.awaited || pacing.delay > 0 || pacing.share_due > load.swept + lag_for_newcomer;
 }
 
 }  // namespace wharf

@@ -48,5 +48,8 @@ struct Pacing {
 };
 
 Pacing pace(const Load& load);
+// A process that has swept keeps a thread and a megabyte or so. A large crowd therefore leaves the work to those who have, unless
+// this says that they are not doing it.
+bool needs_newcomer(const Load& load, const Pacing& pacing);
 
 }  // namespace wharf

@@ -29,12 +29,12 @@ struct [[gnu::packed]] KeptChange {
 };
 
 // By their pages alone, so that each page's stay in order.
-void sort_keys(std::vector<uint64_t>& keys, const std::function<void()>& show_progress) {
+void sort_keys(ScratchVector<uint64_t>& keys, const std::function<void()>& show_progress) {
   constexpr uint32_t digit_bits = 11;
   if (keys.size() < 1 << digit_bits) return void(std::ranges::sort(keys));
   uint64_t differing = 0;
   for (const uint64_t key : keys) differing |= key ^ keys.front();
-  std::vector<uint64_t> sorted(keys.size());
+  ScratchVector<uint64_t> sorted(keys.size());
   for (uint32_t shift = 32; shift < 64 && differing >> shift != 0; shift += digit_bits) {
     const auto digit = [&](uint64_t key) { return (key >> shift) % (1 << digit_bits); };
     std::vector<uint32_t> starts(1 << digit_bits);
@@ -51,8 +51,9 @@ void sort_keys(std::vector<uint64_t>& keys, const std::function<void()>& show_pr
 }  // namespace
 
 void SortedLog::clear() {
+  platform::forget_memory(changes_.data(), changes_.capacity());
   changes_ = Buffer();
-  keys_ = std::vector<uint64_t>();
+  keys_ = ScratchVector<uint64_t>();
 }
 
 // A scan would ask for it in one request, and show no progress meanwhile.
@@ -85,7 +86,7 @@ void SortedLog::cut(double share_read) {
   const auto kept_at = [&](uint64_t key) {
     return load<KeptChange>(changes_.data() + static_cast<uint32_t>(key));
   };
-  std::vector<std::pair<uint32_t, uint32_t>> sizes;  // the groups and bytes of a sample
+  ScratchVector<std::pair<uint32_t, uint32_t>> sizes;  // the groups and bytes of a sample
   uint64_t sampled_bytes = 0;
   for (size_t index = 0; index < keys_.size(); index += keys_.size() / keys_per_progress + 1) {
     sizes.emplace_back(grid_.group_of(page_at(index)), kept_at(keys_[index]).bytes());

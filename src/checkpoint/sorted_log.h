@@ -5,6 +5,7 @@
 #pragma once
 
 #include "base/grid.h"
+#include "checkpoint/scratch.h"
 #include "log/log.h"
 #include "store/version.h"
 
@@ -21,6 +22,9 @@ class SortedLog {
   SortedLog(const Log& log, const Grid& grid, LogPosition begin, LogPosition end,
             const std::function<void()>& show_progress)
       : log_(log), grid_(grid), begin_(begin), end_(end), show_progress_(show_progress) {}
+  SortedLog(const SortedLog&) = delete;
+  SortedLog& operator=(const SortedLog&) = delete;
+  ~SortedLog() { clear(); }
 
   // Takes the changes of as many whole groups from `first_page` on as fit, and returns where those end: UINT64_MAX
   // if it has all, and `first_page` if even one has too many. It throws as Log::scan does.
@@ -46,8 +50,8 @@ class SortedLog {
   uint64_t first_page_ = 0;
   uint64_t end_page_ = 0;
   uint64_t bytes_max_ = 0;
-  Buffer changes_;              // in the log's order
-  std::vector<uint64_t> keys_;  // for each, its page and then its offset in that
+  Buffer changes_;                // in the log's order
+  ScratchVector<uint64_t> keys_;  // for each, its page and then its offset in that
 };
 
 }  // namespace wharf

@@ -24,8 +24,11 @@ class Stint {
   // `quota` is from platform::cpu_quota.
   void begin(std::optional<platform::Nanos> quota) {
     left_ = quota ? std::clamp(*quota / quota_share, length_min, length_max) : length_max;
+    overtime_ = quota ? 0 : overtime_max;
   }
-  bool is_over() const { return left_ <= 0; }
+  bool is_over(bool handover_is_dear = false) const {
+    return left_ + (handover_is_dear ? overtime_ : 0) <= 0;
+  }
 
   // For a step of the holder's that began `late` and worked for `took`.
   void add(platform::Nanos late, platform::Nanos took, platform::Nanos now) {
@@ -44,12 +47,15 @@ class Stint {
   // A handover costs about a millisecond, and one more sync.
   static constexpr platform::Nanos length_min = 3 * platform::millisecond;
   static constexpr platform::Nanos length_max = 250 * platform::millisecond;
+  // One costs about length_max if the log has to be read from the disk again.
+  static constexpr platform::Nanos overtime_max = 15 * length_max;
   static constexpr platform::Nanos quota_share = 3;
   static constexpr platform::Nanos usual_lateness_max = 5 * platform::millisecond;
   static constexpr platform::Nanos rest_ratio = 20;
   static constexpr platform::Nanos rest_for_half_reluctance = 100 * platform::millisecond;
 
   platform::Nanos left_ = length_max;
+  platform::Nanos overtime_ = 0;
   platform::Nanos rested_at_ = 0;
 };
 

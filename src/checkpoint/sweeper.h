@@ -37,6 +37,7 @@ class Sweeper {
   void finish_piece(const Deadline& deadline);
   void abandon() noexcept;
   bool has_turn() const { return changes_ != nullptr; }  // as far as it knows
+  bool found_log_cold() const { return changes_ && changes_->was_cold(); }
   bool is_between_pieces() const { return has_turn() && !work_; }
   void close_soon() { closing_ = true; }     // the last handle waits for its sweeps, so they do the least
   void end_piece_soon() { ending_ = true; }  // at its next step

@@ -1,6 +1,7 @@
 #include "log/twin.h"
 
 #include "base/fail.h"
+#include "platform/process.h"
 
 namespace wharf {
 namespace {
@@ -53,6 +54,11 @@ SegmentStart::SegmentStart(const platform::File& file, uint32_t segment, uint32_
     if (found->record.checksum == header->record.checksum) ++copies_with_header;
     if (generation_of(found->record.position) == enough) return;
   }
+}
+
+// Or each process that has had a turn at sweeping would keep a segment's worth of memory.
+SegmentReader::~SegmentReader() {
+  for (Copy& copy : copies_) platform::forget_memory(copy.bytes.data(), copy.read_to - begin_);
 }
 
 void SegmentReader::move_to(uint32_t segment, uint32_t begin_offset, uint32_t end_offset) {

@@ -102,6 +102,9 @@ class SegmentReader {
 
   SegmentReader(const platform::File& file, uint32_t segment_bytes, Twin twin)
       : file_(file), segment_bytes_(segment_bytes), twin_(twin) {}
+  SegmentReader(const SegmentReader&) = delete;
+  SegmentReader& operator=(const SegmentReader&) = delete;
+  ~SegmentReader();
 
   void move_to(uint32_t segment, uint32_t begin_offset, uint32_t end_offset);
   void move_to(uint32_t segment) { move_to(segment, 0, segment_bytes_); }

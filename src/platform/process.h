@@ -45,6 +45,8 @@ uint64_t bytes_from_disk() noexcept;
 // Hints.
 uint64_t memory_limit();  // the machine's, or the lowest of this process's control groups. It is slow
 void prefer_huge_pages(void* memory, size_t size);
+// For private memory that is about to be freed. If it is large, the system gets it back, whatever the allocator does.
+void forget_memory(void* memory, size_t size) noexcept;
 void make_huge_page(void* page, size_t size);  // now, and for every process that shares it. No byte changes
 
 // Sleeps while `word` holds `expected`, for at most `timeout`. It may return early for no reason.

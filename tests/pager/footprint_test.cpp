@@ -1,11 +1,14 @@
 // What a handle takes of its process's memory and address space.
 #include <gtest/gtest.h>
+#include <malloc.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
 #include <deque>
 #include <fstream>
 
+#include "checkpoint/load.h"
+#include "checkpoint/scratch.h"
 #include "commit/commit_loop.h"
 #include "pager/pager.h"
 #include "support/child.h"
@@ -79,6 +82,54 @@ TEST_F(Footprint, ALaneInALargeCrowdCachesFewPages) {
   std::deque<OwnSlot> crowd;
   while (crowd.size() < 1000) crowd.emplace_back(pager.log().region());
   EXPECT_LE(pages_cached(), 64);
+}
+
+TEST_F(Footprint, ASweepsListsGoBackToTheSystemThoughTheAllocatorWouldKeepThem) {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+  GTEST_SKIP() << "the sanitizers have allocators of their own";
+#endif
+  test::Child child([&] {
+    mallopt(M_MMAP_THRESHOLD, 32 << 20);
+    mallopt(M_TRIM_THRESHOLD, 64 << 20);
+    const auto resident_bytes = [] {
+      int64_t pages = 0;
+      std::ifstream("/proc/self/statm") >> pages >> pages;
+      return pages * getpagesize();
+    };
+    std::optional<ScratchVector<char>> list(std::in_place, 16 << 20, 'x');
+    const int64_t with_list = resident_bytes();
+    EXPECT_EQ(std::ranges::count(*list, 'x'), 16 << 20);
+    list.reset();
+    EXPECT_LT(resident_bytes(), with_list - (8 << 20));
+  });
+  EXPECT_TRUE(child.succeeds()) << child.ending();
+}
+
+TEST_F(Footprint, InALargeCrowdAHandleStartsToSweepOnlyOnceTheSweepIsLate) {
+  constexpr uint64_t window = 256 << 10;
+  const Options options{.geometry = {.segment_bytes = 256 << 10, .checkpoint_bytes = window}};
+  for (int session = 0; session < 2; ++session) {  // or the file would grow, which starts the thread too
+    Database earlier = Database::open(path_, options);
+    put(earlier, concat("key ", session));
+  }
+  Database database = Database::open(path_, options);
+  const Pager pager(path_, options);
+  std::deque<OwnSlot> crowd;
+  while (crowd.size() < 1000) crowd.emplace_back(pager.log().region());
+  int rows = 0;
+  const auto commit_until = [&](double share_due) {
+    while (pace(current_load(pager.log())).share_due <= share_due && database.stats().log_resets == 0)
+      database.update([&](Transaction& transaction) {
+        transaction.put(transaction.create_table("t"), "key", concat(rows++));
+      });
+  };
+  const auto has_asked_for_thread = [&] {
+    return pager.log().region()->checkpoint.sweep.thread_started_in.load() != 0;
+  };
+  commit_until(0.1);
+  EXPECT_FALSE(has_asked_for_thread());
+  commit_until(0.3);
+  EXPECT_TRUE(has_asked_for_thread());
 }
 
 }  // namespace

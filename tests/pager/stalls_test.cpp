@@ -65,6 +65,18 @@ TEST(Stalls, AStintCountsTheTimeInWhichTheHolderCouldNotRun) {
   EXPECT_EQ(stint.reluctance(10 * platform::second), 0);
 }
 
+TEST(Stalls, AStintLastsLongerIfItsSuccessorWouldReadTheLogAgainUnlessALimitIsKnown) {
+  Stint stint;
+  stint.begin(std::nullopt);
+  stint.add(0, platform::second, 0);
+  EXPECT_FALSE(stint.is_over(true));
+  stint.add(0, 5 * platform::second, 0);
+  EXPECT_TRUE(stint.is_over(true));
+  stint.begin(10 * platform::millisecond);
+  stint.add(0, 5 * platform::millisecond, 0);
+  EXPECT_TRUE(stint.is_over(true));
+}
+
 TEST(Stalls, UnderAKnownLimitAStintEndsBeforeThatStrikes) {
   Stint stint;
   stint.begin(10 * platform::millisecond);

@@ -102,6 +102,13 @@ void prefer_huge_pages(void* memory, size_t size) {
     madvise(memory, size - size % page_bytes, MADV_HUGEPAGE);
 }
 
+void forget_memory(void* memory, size_t size) noexcept {
+  constexpr size_t large_bytes = 128 << 10;
+  if (size < large_bytes) return;
+  const size_t page_bytes = sysconf(_SC_PAGESIZE), before = -reinterpret_cast<uintptr_t>(memory) % page_bytes;
+  madvise(static_cast<char*>(memory) + before, (size - before) / page_bytes * page_bytes, MADV_DONTNEED);
+}
+
 // The kernel leaves alone a range that has no page yet.
 void make_huge_page(void* page, size_t size) {
   constexpr int populate_write = 23, collapse = 25;  // which older headers lack

@@ -173,6 +173,7 @@ void unbind() noexcept {}
 
 void lower_priority() noexcept {}
 
+void forget_memory(void* /*memory*/, size_t /*size*/) noexcept {}
 void prefer_huge_pages(void* /*memory*/, size_t /*size*/) {}
 
 void futex_wait(const Atomic<uint32_t>& word, uint32_t expected, Nanos timeout, uint32_t channels) {
