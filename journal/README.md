@@ -188,4 +188,5 @@ then, so go by [the manual](../README.md#documents) for how Wharf works today. [
 | [scripts-after-format-3](scripts-after-format-3.md) | Old bugs' scripts, run on format 3 |
 | [independent-check-of-0.4](independent-check-of-0.4.md) | Release 0.4 against its promises, on one host |
 | [independent-check-of-0.5](independent-check-of-0.5.md) | Release 0.5 against its promises, on one host |
+| [losses-that-stay](losses-that-stay.md) | Why each known loss has no cure |
 | [standbys-independent-check](standbys-independent-check.md) | Standbys against their promises |

@@ -8,8 +8,7 @@
 
 **Not Wharf's.** The tester saw the same error lose an acknowledged commit in 4 of 93 rounds, and a plain program's synced write in 6 of 127.
 
-**Left.** The script, which failed within 3 rounds, still failed in round 18 of its one run with the fix, so it stays on the list. That may be the kernel's kind, met by a commit whose flush succeeded but whose writer was not told. It was not traced.
+**The rest.** The script, which failed within 3 rounds, still failed in round 18 with that fix. Records now go [only to blocks that were zeroed](../zeroed-log.md).
+On 0.6 each read was final in 167 rounds, so the script was removed.
 
 **Test.** `FlushInDoubt.*`.
-
-**Script** of what is open: `core/read-only-disk-shows-a-commit-that-vanishes`.
