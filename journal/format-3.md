@@ -93,3 +93,21 @@ So a flush also reads the header of the last record before it, and treats its ab
 
 Two cases stay. A writer that is paused between its look and its write can harm the copy, since no write can be called back. And a copy that was taken since the newest root, and is put back during the next piece,
 undoes that piece's writes unless someone looks while the file is cut short. Seals then report those pages as damaged.
+
+## What the review expected to go
+
+A review of 0.2.4 listed the mechanisms that each cure would make needless. This is how they stand in 0.6.
+
+| cure | gone | kept, and why |
+|---|---|---|
+| State in real memory | the checks for stale state and of the index, the locks for btrfs, the canary, the rereads | `Witness` is now only the note that outlives a kill |
+| Two copies of the log | the trailers, but in the reader of old logs | `log/damage`, since a live log that is cut short or overwritten loses both copies. The header's note, which refuses an older log |
+| Format 3 | the allowances for older releases | the locks by which an upgrade waits for them |
+| One history | `put_back`, `disk_tag`, the trial restores | |
+| Four rules on rights | group lookups, and over half of `side_files` | `rights` and `output` lost a quarter each, where two thirds were expected |
+| The zeroed log | `shedding`, the session in memory, `was_never_stored` | |
+| Lines that link to older lines | | That was not built: [trays](trays.md) took its place. So `map_probe` and the ways around damage stay |
+| Locks on a thread of their own | | `parking` is that cure now, and `Company` marks a handle that needs no lock |
+| Marking a live file whole | | [Not built](closing-at-exit.md), so `log_copy` stays |
+
+`ops/fork_guard.h` stays too, since the manual promises an error to a child that returns from a callback.

@@ -4,7 +4,7 @@ Checked by a tester, who is a model and had written none of the engine. The firs
 
 **The problem.** Placed pages, onlookers, prints and mirrors were all new, and the flush had changed. Each had met the others' faults mostly in the simulator.
 
-**The result.** Onlookers had three bugs, of which one gave a wrong answer. That one and another are fixed. One doubt remains, on ext4 over a disk that fails its flushes.
+**The result.** Onlookers had three bugs, of which one gave a wrong answer. That one and another are fixed. One doubt remained, on ext4 over a disk that fails its flushes, and [was settled later](#the-doubt-settled).
 
 ## The method
 
@@ -49,6 +49,25 @@ Before the first fix, all four runs with readers on ext4 and failing flushes los
 and the record did not yet say which. A read-only handle on a read-only file system is an onlooker too, so the first find may explain them. So may [the kernel's own loss](bugs/read-only-disk-shows-a-commit-that-vanishes.md). Neither was proved.
 
 Writers alone then lost nothing in 39 such cuts, nor did 0.4.0's in 34, nor a plain program beside them. After the fix the whole load lost nothing in 149. Ten runs ended early, because ext4 itself could no longer be mounted.
+
+## The doubt, settled
+
+Another model, which had written neither the engine nor the judge, took this up for 0.6. It made the clients record who first showed each commit, whether through a restored backup, and whether ext4 had turned read-only by then.
+
+| engine and judge, on ext4 with failing flushes | cuts | commits that were shown and vanished | confirmed ones that vanished |
+|---|--:|---|--:|
+| 8289d535, before the fix; every backup must outlive a cut | 173 | 11 that an onlooker had read, and 2 in its backups | 0 |
+| the same, with all readers run as root | 157 | 2, both in root's backups | 0 |
+| 0.5.0, the same | 98 | 0 | 0 |
+| 0.5.0, with the judge below | 253 | 0 | 0 |
+| 0.6 in the making, with the judge below | 289 | 0 | 0 |
+| the same on XFS, where every backup must outlive a cut | 140 | 0 | 0 |
+
+The second row has the mark of the two doubtful runs: root's floor is above what the file holds. In each of its two cases, root had made a backup after ext4 had turned read-only, and had restored it. The judge took that for a commit which root had seen.
+All 15 vanished commits were first shown after that turn, and each file ended exactly at its last confirmed commit. The first two runs' records cannot be completed, so this is their likely cause and not a proved one.
+
+**The judge had been relaxed too far.** Such a backup is right to hold a commit in doubt, since leaving it out could drop a confirmed one. Today's engine can do that too, though the third row did not meet it.
+But the tester had excused every backup of a run with failing flushes, on any file system. The judge now excuses only one that ends after the kernel has marked the mount `emergency_ro`.
 
 ## The tester's own mistakes
 

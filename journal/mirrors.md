@@ -25,6 +25,32 @@ By arithmetic, a checkpoint that changes the first group writes four to six more
 - A file grew by some 30 KB, and a test's restore then lacked room for its whole reserve, and so took none. It now takes most.
 - The old script of this bug changed every copy of a table's name in the file, mirrors too, so no design could pass it. `Mirrors.OneDamagedBlock…` damages each block in turn.
 
+## A mirror now counts only in the root that vouches for it
+
+Voiding failed in the unsafe direction: a mirror was believed unless a writer had remembered to mark it. Release 0.4.0 does not. We let it add a table while the leaf was zeroed, and put the leaf back.
+After one more commit, both 0.4.0 and 0.5.0 had lost that table. The file is now the fixture `missed-by-0.4.db`. Only the last option was built.
+
+| option | verdict |
+|---|---|
+| A feature flag alone | It keeps 0.4.0 out, but the voiding stays, and a mirror that is already stale is still believed |
+| A mirror names the digest or the newest stamp of its line | It cannot be checked when the line is lost, which is one of the cases that it is for |
+| The root lists the mirrors | New code in the audit, in compaction and in salvage |
+| A count in the root, raised by a writer that misses a leaf | That is voiding again, in a cleaner field |
+| **A mirror bears the serial of its root, and each piece renews that** | Chosen. A writer that misses a leaf does nothing, and the mirror lapses. So do all of 0.5's |
+
+It needs the flag too, since 0.4.0 and 0.5.0 would believe a lapsed mirror. So they refuse a file that 0.6 has written, and the way back is a backup, which 0.5.0 restored in 6 of 6 trials.
+
+**The cost.** Every piece now writes the first tray's leaf: two blocks, and two more for each level above it, in the row of its other sheets. Its time was not measured. The reserve of a file with several trays has room for one more such path.
+
+**What stays of the old way.** A leaf that 0.5.0 voided may list real changes, so its reference must still be read (`voided-by-0.5.db`). And until 0.6 first writes such a file, a reader uses its mirrors for a damaged page, as 0.5.0 does.
+One of those can be stale only if 0.4.0's last checkpoint missed both copies of the leaf, and a page of the catalogue has gone bad as well. To refuse them would lose every table of a 0.5 file with one bad block.
+
+**What it turned up.**
+
+- The larger reserve made `GetsThatRoomFromARestoredFile` fail in 2 of 71 runs. A restore took its reserve while the file that it replaced still held the room. It now takes the rest afterwards.
+- A checkpoint did record `read.damaged` on a sound file, when the catalogue grew into pages that a load had just placed. It asks for pages that need not exist yet, so those reads now record nothing.
+- The simulator now makes a piece miss a leaf of mirrors on purpose. It catches each of three planted bugs within 6 seeds.
+
 ## A lost sheet of the trays
 
 Checkpoints now go on after both copies of a second leaf or of an index sheet are lost. But an index sheet covers 64 GB, and any page below it may have had a newer version there. So in a smaller file

@@ -32,6 +32,7 @@ which 0.2.4 refuses. The test had cleared the bit by its `chmod`, and now keeps 
 | `failed-write-past-log-end-blocks-reopening` | It needs a flush that fails in blocks that were never stored | Flushes go only to zeroed blocks, which the simulator checks at each write. `LogDamage.ABadSectorPastTheEndCostsARecoveryNothing` |
 | `python-body-exception-outruns-its-read` | Its failing commit is the one that outgrows the first 16 KiB of zeros, so it fails before it is ordered | It is right with six more commits first. `test_a_bodys_exception_does_not_outrun_what_it_read` |
 | `aged-reads-beyond-memory`, `bad-block-loses-many-rows` | They ran out of time on a busy machine | So did 0.2.4 beside them |
+| `does-not-build-with-linux-5-15-headers` | On 0.5.0 it compiled a file of the command without that folder on its include path | That file no longer needs the kernel's headers, and the script is right again |
 | `load-key-orders` | It loads `mdb_dump -a` alone, which is now refused on purpose | `command.orders`, with `--named-only` |
 
 ## Scripts that pass, but had lost their aim
