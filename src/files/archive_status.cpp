@@ -54,6 +54,7 @@ void write_status(const File& database, Status status) {
                             static_cast<uint32_t>(checksum(status.place))));
   std::optional<File> file = File::open_found(path, Access::write);
   if (!file) file = File::create_like(path, database);
+  if (!file) file = File::open_found(path, Access::write);  // which another archiver has just made
   if (!file || file->status().links != 1) fail(Errc::read_only, path, "cannot be written; remove it");
   file->write(0, bytes);
 }
