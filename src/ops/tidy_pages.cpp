@@ -87,8 +87,11 @@ LogPosition TidyPages::oldest_left_out(Meter& meter) {
 // Returns whether it changed anything. A page that it cannot read would fail the copying too, unless the error
 // passes, and then the backup would hold erased rows.
 bool TidyPages::do_step(const std::function<void(txn::Chunk&)>& work) {
-  txn::Chunk chunk(*this, step_budget_pages);
-  work(chunk);
+  {
+    txn::Chunk chunk(*this,
+                     step_budget_pages);  // it holds the copies that it reads, and some are replaced below
+    work(chunk);
+  }
   for (auto& [id, copy] : drafts_) {
     stamp_page({copy->bytes.data(), page_bytes()}, id, stamp_);
     copies_[id] = std::move(copy);
