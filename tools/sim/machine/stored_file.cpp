@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/fail.h"
 
@@ -57,11 +58,11 @@ bool StoredFile::has_place(uint64_t offset, uint64_t size) const {
 
 void StoredFile::before_change(uint64_t offset, uint64_t size) {
   if (in_memory_) return;
-  for (uint64_t sector = offset / sector_bytes; sector * sector_bytes < offset + size; ++sector) {
-    Unsynced& unsynced = unsynced_[sector];
-    unsynced.dirty = true;
-    Version& version = unsynced.earlier.emplace_back();
-    std::memcpy(version.data(), data_ + sector * sector_bytes, sector_bytes);
+  auto next = unsynced_.lower_bound(offset / sector_bytes);
+  for (uint64_t sector = offset / sector_bytes; sector * sector_bytes < offset + size; ++sector, ++next) {
+    next = unsynced_.try_emplace(next, sector);
+    next->second.dirty = true;
+    next->second.earlier.push_back(load<Version>(data_ + sector * sector_bytes));
   }
 }
 
@@ -114,9 +115,11 @@ uint64_t StoredFile::take_unsent_writes(uint64_t offset, uint64_t size) {
 
 // What lies past a durable size is gone for good, even if its write-back once failed.
 void StoredFile::sync() {
+  uint64_t last_block = UINT64_MAX;
   for (const auto& [sector, unsynced] : unsynced_) {
     const uint64_t offset = sector * sector_bytes;
-    if (unsynced.dirty && !has_place(offset, 1) && has_space(offset, 1)) placed_ += blocks(offset, 1);
+    if (!unsynced.dirty || std::exchange(last_block, offset / block_bytes) == offset / block_bytes) continue;
+    if (!has_place(offset, 1) && has_space(offset, 1)) placed_ += blocks(offset, 1);
   }
   std::erase_if(unsynced_,
                 [&](const auto& entry) { return entry.second.dirty || entry.first * sector_bytes >= size_; });
@@ -158,7 +161,7 @@ bool StoredFile::evict(Random& random) {
 void StoredFile::garble(uint64_t sector, Random& random) {
   if ((sector + 1) * sector_bytes > size_ || !has_space(sector * sector_bytes, sector_bytes)) return;
   Version garbage;
-  for (char& byte : garbage) byte = static_cast<char>(random.next());
+  for (size_t at = 0; at < sector_bytes; at += sizeof(uint64_t)) store(&garbage[at], random.next());
   restore(sector, garbage);
   if (const auto unsynced = unsynced_.find(sector); unsynced != unsynced_.end())
     std::ranges::fill(unsynced->second.earlier, garbage);
