@@ -18,6 +18,7 @@ struct Arguments {
   std::string shard = "0/1";
   std::string report;
   std::vector<std::string> merge;
+  bool onlookers = false;
   bool counters = false;
   Search search;
 };
@@ -27,8 +28,10 @@ void declare(CLI::App& app, Arguments& arguments) {
   app.add_option("--seeds,--cases", arguments.numbers, "A, A..B (both included) or A..");
   app.add_option("--focus", arguments.focus, "Aim every seed at one part of the engine, or at one scenario")
       ->check(CLI::IsMember(focus_names()) | CLI::IsMember(scenario_names()));
+  app.add_flag("--onlookers", arguments.onlookers, "Make half of all handles readers without write access");
   app.add_option("--sweep", arguments.sweep, "Try each fault at every step of a scenario")
-      ->check(CLI::IsMember(Sweep::scenario_names()));
+      ->check(CLI::IsMember(Sweep::scenario_names()))
+      ->excludes("--onlookers");
   app.add_option("--shard", arguments.shard,
                  "I/N: take every Nth seed or case, from the Ith (counting from 0)");
   app.add_option("--jobs", search.jobs, "Worker processes")->check(CLI::Range(1, 4096));
@@ -65,7 +68,12 @@ Report run_search(const Arguments& arguments) {
   search.replay = "wharf-sim --trace";
   if (arguments.sweep.empty()) {
     if (arguments.numbers.empty()) throw std::runtime_error("give --seeds, --sweep or --merge; see --help");
-    search.plan = [&](uint64_t seed) { return random_plan(seed, arguments.focus); };
+    search.plan = [&](uint64_t seed) {
+      Plan plan = random_plan(seed, arguments.focus);
+      if (arguments.onlookers) add_onlookers(plan);
+      return plan;
+    };
+    if (arguments.onlookers) search.replay += " --onlookers";
     search.replay += (arguments.focus.empty() ? "" : " --focus " + arguments.focus) + " --seeds ";
   } else {
     const Sweep sweep(arguments.sweep);

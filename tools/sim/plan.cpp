@@ -6,6 +6,7 @@
 #include "focus.h"
 #include "log/twin.h"
 #include "scenario.h"
+#include "standbys/director.h"
 
 namespace wharf::sim {
 namespace {
@@ -131,6 +132,13 @@ Plan random_plan(uint64_t seed, const std::string& focus) {
   if (std::ranges::count(plan.targets, "checkpoint.") != 0)
     plan.targets.insert(plan.targets.end(), {"piece.", "room."});
   return plan;
+}
+
+void add_onlookers(Plan& plan) {
+  if (is_cluster(plan) || plan.focus == "twins") return;
+  plan.read_only_one_in = 2;
+  plan.barred_one_in = 1;
+  ++plan.processes;
 }
 
 std::string to_string(const Plan& plan) {

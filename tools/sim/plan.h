@@ -159,6 +159,7 @@ Options smallest_options();
 
 // With no `focus`, the seed chooses one or none.
 Plan random_plan(uint64_t seed, const std::string& focus);
+void add_onlookers(Plan& plan);  // unless it is of a kind whose checks cannot follow them
 std::string to_string(const Plan& plan);
 
 }  // namespace wharf::sim
