@@ -25,6 +25,7 @@ constexpr int bytes_to_try = 8;
 constexpr int addresses_wanted = 16;
 
 constexpr platform::Nanos mending_patience = 50 * platform::millisecond;
+constexpr int mending_knocks = 3;  // the last is for a socket that another has made meanwhile
 
 uint64_t range_of(const File& memory) {
   return memory.status().identity.digest() % (member_bytes.size / bytes_per_memory) * bytes_per_memory;
@@ -128,8 +129,8 @@ void Handover::offer_memory() {
   show_address();
   become_member();
   door_.reset();  // with what it had asked of an earlier session
-  if (uses_socket_ && (sometimes("door.is_late") || !door().make_socket(memory())))
-    reached("door.has_no_name");
+  came_without_socket_ = uses_socket_ && (sometimes("door.is_late") || !door().make_socket(memory()));
+  if (came_without_socket_) reached("door.has_no_name");
 }
 
 bool Handover::try_accept(std::optional<File> memory, const IsVouchedFor& is_vouched_for) {
@@ -146,8 +147,10 @@ bool Handover::try_fetch(platform::Nanos patience, const IsVouchedFor& is_vouche
   reached("open.knocks");
   if (uses_socket_ && try_accept(door().knock(patience), is_vouched_for)) {
     door().share_socket();
+    came_without_socket_ = false;
     return true;
   }
+  came_without_socket_ = uses_socket_;
   reached("open.unanswered");
   const auto gives_it = [&](const Holder& holder) {
     return try_accept(Door::take_from(holder, main_.path()), is_vouched_for);
@@ -258,16 +261,23 @@ void Handover::tend() {
   if (is_answering() && !door().has_its_name() && main_.has_its_name()) mend_door();
 }
 
-// Another member may have mended it already. If that one does not answer, it must share our socket once it wakes.
+// Another member may have mended it already, under any of its names, and only a second knock goes to all of those. A
+// socket that gives no answer keeps its name: its holders may wake, and this member may be paused in its turn.
 void Handover::mend_door() {
   reached("door.mends");
-  const std::optional<File> theirs = door().knock(mending_patience);
-  if (theirs && theirs->status().identity == memory().status().identity) {
-    door().share_socket();
-  } else if (!door().make_socket(memory())) {
-    reached("door.has_no_name");
+  bool has_socket = false;
+  for (int knocks = 1; knocks <= mending_knocks && !has_socket; ++knocks) {
+    const std::optional<File> theirs = door().knock(mending_patience / 2);
+    if (theirs && theirs->status().identity == memory().status().identity) {
+      door().share_socket();
+      has_socket = true;
+    } else if (theirs || knocks > 1) {
+      has_socket = door().make_socket(memory(), theirs ? Door::HeldNames::take : Door::HeldNames::spare);
+    }
   }
+  if (!has_socket) reached("door.has_no_name");
   door().answer(memory());
+  reached("door.mended");
 }
 
 }  // namespace wharf

@@ -48,6 +48,7 @@ class Handover {
   void stop_answering() noexcept;
   bool is_answering() const { return is_answering_.load() != 0; }
   bool should_answer() const { return uses_socket_ && !is_answering(); }
+  bool came_without_socket() const { return came_without_socket_; }  // so it hears no knock before `tend`
   // For attach/parking.h. The first adds a member's byte to those locks. After the second, the handle may drop its two.
   bool try_park_locks(std::vector<platform::ByteLock> on_main, const platform::File& log,
                       std::span<const platform::ByteLock> on_log);
@@ -79,6 +80,7 @@ class Handover {
   const platform::File& main_;
   const bool uses_socket_;
   std::optional<platform::File> memory_;
+  bool came_without_socket_ = false;
   bool mappings_keep_locks_ = true;
   Atomic<uint32_t> is_answering_{}, locks_are_kept_{};
   platform::Mutex mutex_;  // for the rest, once this is a member

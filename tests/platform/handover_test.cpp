@@ -116,10 +116,13 @@ TEST_F(HandingBetweenUsers, ANewcomerThatSleepsWithAnEarlierSessionsMemoryIsNotN
   });
 }
 
-// It joins beside a paused member, and so has no socket until it has replaced that one's.
+// The mender joins through /proc, and so has no socket until it has replaced the one that a crash has left.
 TEST_F(HandingBetweenUsers, AMenderThatIsPausedBeforeItsRemovalTakesAwayNoLaterSocket) {
-  const auto first = member([] {});
-  stop(*first);
+  member([] {})->kill();
+  const auto first = idle_child([&](const auto& idle) {
+    const Database database = Database::open(path_, {.use_socket = false});
+    idle();
+  });
   const auto mender = stop_child_at("door.before_removal", [&] {
     const Database database = open();
     pause();
@@ -128,6 +131,29 @@ TEST_F(HandingBetweenUsers, AMenderThatIsPausedBeforeItsRemovalTakesAwayNoLaterS
   as(bob, [&] { expect_to_join(); });
   ASSERT_TRUE(fs::remove(door()));  // as the mender does next
   as(bob, [&] { Database::open(path_, {.timeout = std::chrono::milliseconds(300)}); });
+}
+
+TEST_F(HandingBetweenUsers, AMenderLeavesAPausedMemberItsSocket) {
+  const auto first = idle_child([&](const auto& idle) {
+    const Database database = open();
+    put_rows(database, "t", {{"key", "member's"}});
+    idle();
+    pause();
+  });
+  stop(*first);
+  const auto inode_of_door = [&] {
+    struct stat status {};
+    EXPECT_EQ(stat(door().c_str(), &status), 0);
+    return status.st_ino;
+  };
+  const ino_t firsts = inode_of_door();
+  const auto mender = stop_child_at("door.mended", [&] {
+    const Database database = open();
+    pause();
+  });
+  EXPECT_EQ(inode_of_door(), firsts);
+  first->signal(SIGCONT);
+  as(bob, [&] { expect_to_join(); });
 }
 
 TEST_F(Handing, ALastCloserThatIsPausedBeforeItsRemovalLeavesTheNextSessionsSocket) {

@@ -26,7 +26,8 @@ constexpr uint32_t log_names_max = 16;
 
 // The log may have another name than its usual one.
 std::vector<platform::Path> side_paths() {
-  std::vector paths{note_path(database_path), door_path(database_path)};
+  std::vector paths = door_names(door_path(database_path));
+  paths.push_back(note_path(database_path));
   for (uint32_t suffix = 0; suffix < log_names_max; ++suffix)
     paths.push_back(log_path(database_path, suffix));
   return paths;

@@ -11,6 +11,12 @@ constexpr uint64_t steps_max = 200'000'000;
 
 }  // namespace
 
+std::vector<platform::Path> door_names(const platform::Path& first) {
+  std::vector names{first};
+  while (names.size() < 8) names.emplace_back(first.text() + std::to_string(names.size()));
+  return names;
+}
+
 World::World(const Plan& chosen_plan, const Settings& chosen_settings, Counters& counters)
     : plan(chosen_plan),
       settings(chosen_settings),

@@ -55,6 +55,9 @@ struct Doorman {
   std::vector<int> parked;  // those of the main file and the log, if it has locks to lend
 };
 
+// The door's usual name, and then its spare ones.
+std::vector<platform::Path> door_names(const platform::Path& first);
+
 class World {
  public:
   World(const Plan& chosen_plan, const Settings& chosen_settings, Counters& counters);

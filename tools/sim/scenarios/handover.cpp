@@ -47,6 +47,15 @@ void late_door(Plan& plan) {
   plan.choices = {"door.is_late"};
 }
 
+// Whoever makes that door is paused at once. So is the next, who got no answer there, while others come and go through /proc.
+void sleeping_mender(Plan& plan) {
+  late_door(plan);
+  cast(plan, {6, 1, 600}, {{update, 30}, {reopen, 1}});
+  plan.containers = 2;
+  plan.faults_max = 2;
+  plan.script = {{.step = "door.mended", .fault = Fault::pause}};
+}
+
 // Every joiner takes a share in another's parked locks. Their makers die or leave, and sleepers must still be found.
 void shared_locks(Plan& plan) {
   cast(plan, {4, 3, 40}, {{update, 3}, {read, 1}, {reopen, 2}});
@@ -95,6 +104,7 @@ Scenarios handover_scenarios() {
           {"sleeping-stranger", sleeping_stranger},
           {"separate-containers", separate_containers},
           {"late-door", late_door},
+          {"sleeping-mender", sleeping_mender},
           {"shared-locks", shared_locks},
           {"sleeping-borrower", sleeping_borrower},
           {"idle-buffers", idle_buffers},

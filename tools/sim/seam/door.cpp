@@ -35,9 +35,16 @@ sim::Doorman* doorman_of(const Door* door) {
   return found == world.doormen.end() ? nullptr : &*found;
 }
 
+bool is_held(const sim::Inode* node) {
+  return node != nullptr && std::ranges::any_of(World::current().doormen, [&](const sim::Doorman& doorman) {
+           return doorman.socket == node->identity && doorman.process->alive;
+         });
+}
+
 }  // namespace
 
 struct Door::State {
+  bool has_knocked = false;
   std::optional<File> answer;  // on its way
   uint64_t offered = 0;        // a socket is known by the inode of its name
   uint64_t chosen = 0;
@@ -53,17 +60,20 @@ Door::~Door() {
 std::optional<File> Door::knock(Nanos patience) {
   World& world = World::current();
   world.step(sim::Step::call);
-  const sim::Inode* const node = world.files.find(name_);
-  bool has_listener = false;
+  std::vector<uint64_t> sockets;
+  for (const Path& name : sim::door_names(name_)) {
+    const sim::Inode* const node = world.files.find(name);
+    if (is_held(node) && (state_->has_knocked || sockets.empty())) sockets.push_back(node->identity);
+  }
+  state_->has_knocked = true;
   for (const sim::Doorman& doorman : world.doormen) {
-    if (node == nullptr || doorman.socket != node->identity || !doorman.process->alive) continue;
-    has_listener = true;
+    if (std::ranges::count(sockets, doorman.socket) == 0 || !doorman.process->alive) continue;
     if (state_->answer || doorman.process->paused_until > world.now() || world.random.one_in(16)) continue;
     world.trace("    p", doorman.process->id, " answers at ", name_);
     state_->answer = File(world.files.open_again(doorman.memory, world.scheduler.process()), main_.path());
     state_->offered = doorman.socket;
   }
-  if (!has_listener && !state_->answer) return std::nullopt;
+  if (sockets.empty() && !state_->answer) return std::nullopt;
   const bool comes = state_->answer && !world.random.one_in(8);
   sleep_for(comes ? 20 * microsecond : patience);
   world.step(sim::Step::call);
@@ -74,9 +84,14 @@ void Door::share_socket() {
   state_->chosen = state_->offered;
 }
 
-bool Door::make_socket(const File& /*memory*/) {
-  remove(name_);
-  return succeeds([&] { state_->chosen = File::open(name_, Access::create).value().provenance().birthmark; });
+bool Door::make_socket(const File& /*memory*/, HeldNames held) {
+  World& world = World::current();
+  const std::vector<Path> names = sim::door_names(name_);
+  const Path& name = *std::find_if(names.begin(), names.end() - 1, [&](const Path& one) {
+    return held == HeldNames::take || !is_held(world.files.find(one));
+  });
+  if (world.files.find(name) != nullptr) remove_file(name);
+  return succeeds([&] { state_->chosen = File::open(name, Access::create).value().provenance().birthmark; });
 }
 
 void Door::answer(const File& memory) {
@@ -142,14 +157,18 @@ bool Door::keeps_locks() const {
 }
 
 bool Door::has_its_name() const {
-  const sim::Inode* const node = World::current().files.find(name_);
-  return node != nullptr && node->identity == state_->chosen;
+  return std::ranges::any_of(sim::door_names(name_), [&](const Path& name) {
+    const sim::Inode* const node = World::current().files.find(name);
+    return node != nullptr && node->identity == state_->chosen;
+  });
 }
 
 void Door::copy_rights(const File& /*memory*/) const {}
 
 void Door::remove(const Path& name) {
-  if (World::current().files.find(name) != nullptr) remove_file(name);
+  for (const Path& one : sim::door_names(name)) {
+    if (World::current().files.find(one) != nullptr) remove_file(one);
+  }
 }
 
 void Door::remove_unless_in_use(const File& main, const Path& name) {
