@@ -185,6 +185,7 @@ then, so go by [the manual](../README.md#documents) for how Wharf works today. [
 | [promises-against-the-brief](promises-against-the-brief.md) | Where the documents promised too little, or disagreed |
 | [everyday-trouble](everyday-trouble.md) | What people do to a live database's files |
 | [bugs-from-the-search-of-format-3](bugs-from-the-search-of-format-3.md) | The first wide search of format 3 |
+| [search-of-0.6](search-of-0.6.md) | The search of 0.6, and a check that was wrong five times in six |
 | [scripts-after-format-3](scripts-after-format-3.md) | Old bugs' scripts, run on format 3 |
 | [independent-check-of-0.4](independent-check-of-0.4.md) | Release 0.4 against its promises, on one host |
 | [independent-check-of-0.5](independent-check-of-0.5.md) | Release 0.5 against its promises, on one host |
