@@ -139,6 +139,7 @@ void for_each_field(const BackupInfo& info, auto&& visit) {
   visit("pages", info.pages);
   visit("bytes", info.bytes);
   visit("point", info.point);
+  visit("lost_pages", info.lost_pages);
 }
 
 void for_each_field(const Damage& damage, auto&& visit) {

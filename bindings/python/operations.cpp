@@ -154,10 +154,12 @@ std::chrono::nanoseconds duration_of(PyObject* seconds, std::chrono::nanoseconds
 }
 
 Ref back_up(DatabaseObject& self, const Arguments& arguments) {
-  const auto [target, since, database_id, bytes_per_second, progress, with_feed] =
-      arguments.match({"target", "since", "database_id", "bytes_per_second", "progress", "with_feed"}, 1);
+  const auto [target, since, database_id, bytes_per_second, progress, with_feed, allow_damage] =
+      arguments.match(
+          {"target", "since", "database_id", "bytes_per_second", "progress", "with_feed", "allow_damage"}, 1);
   const BackupOptions options{since == Py_None ? 0 : number_of(since), pace_of(bytes_per_second, progress),
-                              database_id == Py_None ? 0 : number_of(database_id), is_true(with_feed)};
+                              database_id == Py_None ? 0 : number_of(database_id), is_true(with_feed),
+                              is_true(allow_damage)};
   const auto run = [&](const auto& output) {
     return to_python(waiting(self, [&](Database& database) { return backup(database, output, options); }));
   };

@@ -44,9 +44,10 @@ struct BackupInfo {
   uint64_t since = 0;     // 0 for a full backup
   // BackupOptions::since for an increment on top of this backup. It is a token of 63 bits, and has no order.
   uint64_t next_since = 0;
-  uint64_t pages = 0;  // stored in it
-  uint64_t bytes = 0;  // its size
-  Point point;         // of its last commit; zeros if that was stored by a release before 0.3
+  uint64_t pages = 0;       // stored in it
+  uint64_t bytes = 0;       // its size
+  Point point;              // of its last commit; zeros if that was stored by a release before 0.3
+  uint64_t lost_pages = 0;  // of `pages`; see BackupOptions::allow_damage
 };
 
 struct BackupOptions {
@@ -56,6 +57,11 @@ struct BackupOptions {
   // Off because the feed holds rows that have been erased, and makes each increment larger. Turn it on if consumers must
   // go on from their points after a restore (journal/feed.md).
   bool with_feed = false;
+  // Lets a full backup go on past the tables' pages that are damaged or unreadable. It marks those as lost, so that after a
+  // restore their rows give Errc::corrupt, as they do now, and it then replaces no file. It is off because a schedule that
+  // ignored BackupInfo::lost_pages would in time discard its last sound backup, and because the next increment stores every
+  // page. Turn it on once a backup has failed for damage (journal/bugs/random-damage-to-the-main-file.md).
+  bool allow_damage = false;
 };
 
 // Writes one snapshot. A stream that was cut short is refused by verify_backup and restore.
@@ -64,7 +70,7 @@ WHARF_API BackupInfo backup(Database& database, const WriteBytes& output, const 
 WHARF_API BackupInfo backup(Database& database, const std::filesystem::path& file,
                             const BackupOptions& options = {});
 
-// What a backup says of itself, unverified and without its `pages` and `bytes`.
+// What a backup says of itself, unverified and without its counts of pages and bytes.
 WHARF_API BackupInfo describe_backup(const std::filesystem::path& file);
 
 // Checks every byte of a full backup and its increments, and describes the last. It accepts and refuses just

@@ -26,7 +26,7 @@ None of those hits happened to damage the catalogue, which would still stop ever
 
 **Test.** `ContainedDamage.InALayerIsBlamedOnItsTable`.
 
-**Left** (`operator/backup-fails-beside-a-damaged-table`). A backup fails at a damaged page of any table. One that left the page out would pass for whole, and would replace the last good backup. Version 1 of the format
+**Left until 0.6.** A backup fails at a damaged page of any table. One that left the page out would pass for whole, and would replace the last good backup. Version 1 of the format
 has no way to mark a page as lost. `salvage` copies the rest, and says what is missing.
 
 Three stand-ins for the page were weighed later, and none was built:
@@ -36,3 +36,7 @@ Three stand-ins for the page were weighed later, and none was built:
 | the bad bytes | Every release's `restore` refuses a page that fails its checksum |
 | an empty leaf, or no table | Rows turn from `corrupt` to absent |
 | an intact page of zeros | A page of a value has no header, so the restored value would be wrong in silence. A node would be readable and yet no node, which a drop does not go around |
+
+Release 0.6 has a fourth: a blank page whose checksum is inverted. A restore can tell that from damage to the backup, and writes it as it is, so the engine meets an ordinary damaged page and needs no change.
+It is an option, `allow_damage`, since the first objection stands: a schedule that went on succeeding would in time discard the last backup that has those rows.
+The old script wanted a plain `wharf backup` to exit with 0, and was replaced by `BackupOfDamage.*` and `command.maintenance`.

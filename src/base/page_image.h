@@ -39,6 +39,18 @@ inline uint64_t stamp_page(MutableBytes page, PageId id, LogPosition stamp) {
   return header.checksum;
 }
 
+// A *lost* page stands for one that a backup could not read. It is never intact, so a read of it fails as that of the
+// original did. It is blank, with every bit of its checksum flipped, which no accident does.
+inline void mark_lost(MutableBytes page, PageId id) {
+  std::ranges::fill(page, '\0');
+  store(page.data() + offsetof(PageHeader, checksum), ~stamp_page(page, id, no_position));
+}
+
+inline bool is_marked_lost(ByteSpan page, PageId id) {
+  const PageHeader header = header_of(page);
+  return header.id == id && header.stamp == no_position && header.checksum == ~page_checksum(page, id);
+}
+
 // Stamps a page again without reading its body. A CRC is linear, so each bit of the stamp flips fixed bits of it.
 class Restamper {
  public:

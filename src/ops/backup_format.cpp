@@ -15,14 +15,6 @@ uint64_t digest_of(ByteSpan pages, uint32_t page_bytes) {
   return digest;
 }
 
-bool are_backup_pages(PageId first, ByteSpan pages, uint32_t page_bytes) {
-  for (PageId id = first; !pages.empty(); ++id, pages = pages.subspan(page_bytes)) {
-    const ByteSpan page = pages.first(page_bytes);
-    if (!is_intact(page, id) || header_of(page).older != 0) return false;
-  }
-  return true;
-}
-
 std::optional<Origin> parse_origin(ByteSpan bytes, uint64_t database_id) {
   const auto origin = load<Origin>(bytes.data());
   return is_sealed(bytes_of(origin), database_id) ? std::optional(origin) : std::nullopt;
@@ -122,6 +114,13 @@ void BackupReader::read_epochs() {
   frame_.checksum = frame.checksum;
 }
 
+void BackupReader::check_page(ByteSpan page, PageId id) {
+  if (header_of(page).older != 0) fail_damaged();
+  if (is_intact(page, id)) return;
+  if (header_.since != 0 || !is_marked_lost(page, id)) fail_damaged();
+  ++info_.lost_pages;
+}
+
 bool BackupReader::next_frame() {
   const BackupFrame previous = frame_;
   read_all(mutable_bytes_of(frame_));
@@ -143,10 +142,9 @@ bool BackupReader::next_frame() {
   if (!stored) return true;
 
   read_all(pages_.extend(size_t{frame_.count} * header_.page_bytes));
-  if (digest_of(pages(), header_.page_bytes) != frame_.digest ||
-      !are_backup_pages(frame_.first, pages(), header_.page_bytes)) {
-    fail_damaged();
-  }
+  if (digest_of(pages(), header_.page_bytes) != frame_.digest) fail_damaged();
+  for (uint32_t index = 0; index < frame_.count; ++index)
+    check_page(pages().subspan(size_t{index} * header_.page_bytes, header_.page_bytes), frame_.first + index);
   info_.pages += frame_.count;
   return true;
 }

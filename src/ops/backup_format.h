@@ -87,9 +87,6 @@ inline uint64_t add_to_digest(uint64_t digest, uint64_t page_checksum) {
 
 uint64_t digest_of(ByteSpan pages, uint32_t page_bytes);
 
-// Whether these are intact pages from number `first` on, in the form that a backup stores.
-bool are_backup_pages(PageId first, ByteSpan pages, uint32_t page_bytes);
-
 // Reads and verifies the backups in one stream. Nothing in it is trusted.
 class BackupReader {
  public:
@@ -113,6 +110,7 @@ class BackupReader {
   size_t read_some(MutableBytes into);
   void read_all(MutableBytes into);
   void read_epochs();
+  void check_page(ByteSpan page, PageId id);
   [[noreturn]] void fail_damaged() const;
 
   std::string name_;

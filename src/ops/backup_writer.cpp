@@ -30,6 +30,7 @@ void BackupWriter::add_stored(ByteSpan page) {
   unsent_.append(page);
   store(unsent_.data() + unsent_.size() - page.size() + offsetof(PageHeader, older), uint32_t{0});
   ++info_.pages;
+  if (is_marked_lost(page, header_of(page).id)) ++info_.lost_pages;
 }
 
 void BackupWriter::add_unchanged(tree::Run run) {

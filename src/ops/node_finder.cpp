@@ -11,9 +11,11 @@ constexpr uint64_t descents_min = 256;
 
 }  // namespace
 
-NodeFinder::NodeFinder(PageReader& pages, const Meter& meter, uint64_t pages_in_use, uint64_t pages_to_read)
+NodeFinder::NodeFinder(PageReader& pages, const Meter& meter, uint64_t pages_in_use, uint64_t pages_to_read,
+                       Omissions* omissions)
     : pages_(pages),
       meter_(meter),
+      omissions_(omissions),
       roots_(all_roots(pages)),
       is_root_(roots_.begin(), roots_.end()),
       descents_left_(descents_min + pages_in_use / pages_per_descent) {
@@ -21,7 +23,7 @@ NodeFinder::NodeFinder(PageReader& pages, const Meter& meter, uint64_t pages_in_
 }
 
 void NodeFinder::walk_all() {
-  all_nodes_ = find_nodes(pages_, roots_, 0, meter_);
+  all_nodes_ = find_nodes(pages_, roots_, 0, meter_, omissions_);
 }
 
 bool NodeFinder::is_node(const PageRef& page) {

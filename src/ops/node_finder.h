@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "ops/meter.h"
+#include "ops/omissions.h"
 #include "tree/node.h"
 
 namespace wharf::ops {
@@ -16,7 +17,8 @@ namespace wharf::ops {
 class NodeFinder {
  public:
   // It may be asked about up to `pages_to_read` of the pages in use.
-  NodeFinder(PageReader& pages, const Meter& meter, uint64_t pages_in_use, uint64_t pages_to_read);
+  NodeFinder(PageReader& pages, const Meter& meter, uint64_t pages_in_use, uint64_t pages_to_read,
+             Omissions* omissions = nullptr);
 
   bool is_node(const PageRef& page);
 
@@ -26,6 +28,7 @@ class NodeFinder {
 
   PageReader& pages_;
   const Meter& meter_;
+  Omissions* omissions_;       // if set, a walk of everything goes around damage
   std::vector<PageId> roots_;  // the last that led to a node is first
   std::set<PageId> is_root_;
   uint64_t descents_left_;

@@ -1,4 +1,4 @@
-// Compaction goes around what it cannot read, does all the rest, and fails only then.
+// Compaction goes around what it cannot read, does all the rest, and fails only then. A backup may go around it too.
 #pragma once
 
 #include "base/fail.h"

@@ -17,9 +17,26 @@ class PageCopier {
   PageCopier(PageReader& pages, NodeFinder nodes, Branches branches, BackupWriter& writer)
       : pages_(pages), nodes_(std::move(nodes)), branches_(branches), writer_(writer) {}
 
-  void copy(const PageRef& page) {
-    const ByteSpan original(page.body() - sizeof(PageHeader), image_.size());
-    if (!nodes_.is_node(page)) return writer_.add_stored(original);
+  void copy(const PageRef& page) { writer_.add_stored(without_remains(page)); }
+
+  // A branch above a damaged page keeps its separators, since new ones would come from that page.
+  void copy_or_mark_lost(PageId id, Omissions& omissions) {
+    PageRef page;
+    if (!omissions.spare([&] { page = pages_.read(id); })) {
+      mark_lost(image_, id);
+      return writer_.add_stored(image_);
+    }
+    ByteSpan bytes = bytes_in(page);
+    omissions.spare([&] { bytes = without_remains(page); });
+    writer_.add_stored(bytes);
+  }
+
+ private:
+  ByteSpan bytes_in(const PageRef& page) const { return {page.body() - sizeof(PageHeader), image_.size()}; }
+
+  ByteSpan without_remains(const PageRef& page) {
+    const ByteSpan original = bytes_in(page);
+    if (!nodes_.is_node(page)) return original;
     const tree::Node node(pages_, page.id(), page.body());
     const MutableBytes body = body_of(MutableBytes(image_));
     if (!node.is_leaf() && branches_ == Branches::bare) {
@@ -28,12 +45,11 @@ class PageCopier {
       tree::copy_without_remains(node, body);
       if (!node.is_leaf()) replace_stale_separators(pages_, node, body);
     }
-    if (std::memcmp(body.data(), page.body(), body.size()) == 0) return writer_.add_stored(original);
+    if (std::memcmp(body.data(), page.body(), body.size()) == 0) return original;
     stamp_page(image_, page.id(), page.stamp());
-    writer_.add_stored(image_);
+    return image_;
   }
 
- private:
   PageReader& pages_;
   NodeFinder nodes_;
   Branches branches_;
@@ -78,11 +94,12 @@ class ReadAhead {
 
 }  // namespace
 
-void copy_all_pages(PageReader& pages, const std::vector<tree::Run>& runs, BackupWriter& writer,
-                    Meter& meter) {
+void copy_all_pages(PageReader& pages, const std::vector<tree::Run>& runs, BackupWriter& writer, Meter& meter,
+                    Omissions* omissions) {
   const uint64_t count = tree::pages_in(runs);
   meter.begin("copying", count * pages.page_bytes());
-  PageCopier copier(pages, NodeFinder(pages, meter, count, count), Branches::with_separators, writer);
+  PageCopier copier(pages, NodeFinder(pages, meter, count, count, omissions), Branches::with_separators,
+                    writer);
   PageId hinted = 0;
   for (const tree::Run& run : runs) {
     for (PageId id = run.first; id < run.end(); ++id) {
@@ -90,7 +107,7 @@ void copy_all_pages(PageReader& pages, const std::vector<tree::Run>& runs, Backu
         hinted = std::max(hinted, id);
         pages.prefetch(std::exchange(hinted, hinted + read_ahead_pages), read_ahead_pages);
       }
-      copier.copy(pages.read(id));
+      omissions != nullptr ? copier.copy_or_mark_lost(id, *omissions) : copier.copy(pages.read(id));
       meter.add(pages.page_bytes());
     }
   }

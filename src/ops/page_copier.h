@@ -8,9 +8,9 @@
 
 namespace wharf::ops {
 
-// `runs` are the pages in use.
-void copy_all_pages(PageReader& pages, const std::vector<tree::Run>& runs, BackupWriter& writer,
-                    Meter& meter);
+// `runs` are the pages in use. With `omissions`, those that cannot be read are stored as lost.
+void copy_all_pages(PageReader& pages, const std::vector<tree::Run>& runs, BackupWriter& writer, Meter& meter,
+                    Omissions* omissions);
 // It reads only those that may have changed, and stores those that have.
 void copy_changed_pages(PageReader& pages, const std::vector<tree::Run>& runs, const ChangedPages& changed,
                         LogPosition since, BackupWriter& writer, Meter& meter);

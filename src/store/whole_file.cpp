@@ -38,7 +38,8 @@ void WholeFile::get(PageId id, MutableBytes page) {
 
 void WholeFile::unseal(PageId id, MutableBytes page) const {
   unseal_page(page, lines_.at(grid_.group_of(id)).image);
-  if (!is_sound(page, id)) fail(Errc::io, file_.path(), "does not hold what was written; check the disk");
+  if (!is_sound(page, id) && !is_marked_lost(page, id))
+    fail(Errc::io, file_.path(), "does not hold what was written; check the disk");
 }
 
 MutableBytes WholeFile::page_in_image(PageId id) {

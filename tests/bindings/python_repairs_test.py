@@ -1,5 +1,6 @@
 import unittest
 
+import wharf
 from python_fixture import DatabaseTest
 
 
@@ -14,6 +15,17 @@ class Repairs(DatabaseTest):
         self.assertEqual((report["log_repairs"], report["log_doubts"], report["damage"]), (1, 0, []))
         self.assertEqual(self.db.stats()["log_repairs"], 1)
         self.assertEqual(self.rows(), {b"key": b"<the row>"})
+
+    def test_a_backup_goes_past_damage_only_if_allowed(self) -> None:
+        self.put(b"key", value=b"<the row>")
+        self.db.compact()
+        self.db.close()
+        with open(self.path, "r+b") as main:
+            main.seek(main.read().index(b"<the row>"))
+            main.write(b"#")
+        with wharf.open(self.path) as db:
+            self.assertRaises(wharf.CorruptError, db.backup, f"{self.path}.bak")
+            self.assertEqual(db.backup(f"{self.path}.bak", allow_damage=True)["lost_pages"], 1)
 
 
 if __name__ == "__main__":

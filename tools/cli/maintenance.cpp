@@ -26,6 +26,7 @@ struct Arguments {
   bool keep_rights = false;
   bool keep_length = false;
   bool with_feed = false;
+  bool allow_damage = false;
 };
 
 using Stream = std::shared_ptr<std::FILE>;
@@ -77,9 +78,20 @@ std::string describe(const BackupInfo& info) {
                      info.pages, size_text(static_cast<double>(info.bytes)), info.next_since);
 }
 
+Exit judge(const BackupInfo& info) {
+  if (info.lost_pages == 0) return success;
+  fmt::print(stderr,
+             "wharf: {} pages were damaged when this backup was made, and are marked as lost; "
+             "`wharf check` names their tables\n",
+             info.lost_pages);
+  return damaged;
+}
+
 Exit back_up(const Program& program, const Arguments& given, ProgressBar& bar) {
-  BackupOptions options{
-      .since = given.since, .pace = {given.read_rate, bar.callback()}, .with_feed = given.with_feed};
+  BackupOptions options{.since = given.since,
+                        .pace = {given.read_rate, bar.callback()},
+                        .with_feed = given.with_feed,
+                        .allow_damage = given.allow_damage};
   const BackupInfo earlier = given.since_file ? describe_backup(*given.since_file) : BackupInfo{};
   if (given.since_file) {
     options.since = earlier.next_since;
@@ -98,7 +110,7 @@ Exit back_up(const Program& program, const Arguments& given, ProgressBar& bar) {
   } else {
     report_done(describe(info) + '\n');
   }
-  return success;
+  return judge(info);
 }
 
 Exit verify(const Program& /*program*/, const Arguments& given, ProgressBar& bar) {
@@ -107,7 +119,7 @@ Exit verify(const Program& /*program*/, const Arguments& given, ProgressBar& bar
                               : verify_backups(paths_of(given.files), bar.callback());
   bar.wipe();
   print("{}: ok: {}\n", given.files.back(), describe(info));
-  return success;
+  return judge(info);
 }
 
 Exit restore_from(const Program& program, const Arguments& given, ProgressBar& bar) {
@@ -117,7 +129,7 @@ Exit restore_from(const Program& program, const Arguments& given, ProgressBar& b
                               : restore(paths_of(given.files), program.path(), options);
   bar.wipe();
   report_done(fmt::format("restored {} to position {}\n", program.path(), info.position));
-  return success;
+  return judge(info);
 }
 
 Exit check_all(const Program& program, const Arguments& given, ProgressBar& bar) {
@@ -235,6 +247,8 @@ void add_maintenance_commands(Program& program) {
       ->check(whole_number_check())
       ->excludes(since);
   backer.add_flag("--with-feed", given->with_feed, "Keep the feed, which holds rows that have been erased");
+  backer.add_flag("--allow-damage", given->allow_damage,
+                  "Mark damaged pages as lost, store the rest, and exit with 3");
   add_rate_option(backer, given->read_rate);
 
   CLI::App& verifier =

@@ -687,6 +687,18 @@ test_onlooker() {
 }
 
 test_maintenance() {
+  wharf put hurt sound key kept
+  wharf put hurt damaged key '<the damage is here>'
+  wharf compact hurt >/dev/null
+  LC_ALL=C sed -i 's/damage is here/DAMAGE is here/g' hurt
+  exits 3 'is damaged' wharf backup hurt hurt.bak
+  [[ ! -e hurt.bak ]] || fail 'a plain backup went past damage'
+  exits 3 '1 pages were damaged' wharf backup hurt hurt.bak --allow-damage
+  exits 3 '1 pages were damaged' wharf verify hurt.bak
+  exits 3 '1 pages were damaged' wharf restore still-hurt hurt.bak
+  prints kept wharf get still-hurt sound key
+  exits 3 'is damaged' wharf get still-hurt damaged key
+
   wharf put tidy t k v
   echo rows >tidy-commits
   exits 0 'tidy-commits: was left by another' wharf compact tidy

@@ -126,6 +126,7 @@ class Database:
         bytes_per_second: int | None = None,
         progress: _Progress = None,
         with_feed: bool = False,
+        allow_damage: bool = False,
     ) -> dict[str, int]: ...
     def enable_feed(
         self,
