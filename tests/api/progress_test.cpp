@@ -108,7 +108,7 @@ TEST_F(Progress, ManyLargeClaimsEachCoverOnlyTheirOwnScans) {
 TEST_F(Progress, APausedHoldersClaimRunsOutAmongHandlesThatNeverWait) {
   const auto child = claimant("", [](Transaction&) {});
   EXPECT_THAT([&] { put_without_waiting("lost"); },
-              FailsWith(Errc::busy, "process " + std::to_string(child->id())));
+              FailsWith(Errc::busy, "api-tests[" + std::to_string(child->id()) + "]"));
   instrumented::always_choose(nullptr);
   EXPECT_TRUE(eventually([&] { return !caught([&] { put_without_waiting("lost"); }, Errc::busy); }));
 }
