@@ -86,6 +86,8 @@ class Program {
     CLI::App* command = add("gateway", "The freight gateway: many processes, small durable commits", [this] {
       const bool open_ended =
           !settings_.situations.empty() && app_.get_subcommand("gateway")->count("--seconds") == 0;
+      if (settings_.memory_gb > 0)
+        settings_.store.cache_bytes = static_cast<size_t>(settings_.memory_gb * 1e9 / 4);
       if (open_ended) settings_.seconds = seconds_max;
       return gateway::run_gateway(settings_);
     });

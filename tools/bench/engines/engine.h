@@ -94,6 +94,7 @@ struct Store {
   std::string engine = "wharf";
   std::set<std::string> tuning;  // see docs/reference/benchmarks.md
   double timeout_seconds = 10;
+  size_t cache_bytes = size_t{8} << 30;  // RocksDB's
   std::filesystem::path path;
   std::vector<std::string> tables;
 

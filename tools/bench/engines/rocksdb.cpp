@@ -12,7 +12,6 @@
 namespace bench {
 namespace {
 
-constexpr size_t cache_bytes = size_t{8} << 30;
 constexpr int background_threads = 8;
 constexpr size_t recycled_logs = 8;
 constexpr uint64_t log_bytes_max = 256 << 20;
@@ -28,7 +27,7 @@ bool check(const rocksdb::Status& status) {
 rocksdb::Options options_for(const Store& store) {
   rocksdb::BlockBasedTableOptions table;
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
-  table.block_cache = rocksdb::NewLRUCache(cache_bytes);
+  table.block_cache = rocksdb::NewLRUCache(store.cache_bytes);
   rocksdb::Options options;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
   options.IncreaseParallelism(background_threads);
