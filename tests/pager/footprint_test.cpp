@@ -1,4 +1,4 @@
-// What a handle takes of its process's memory and address space.
+// What a handle takes of its process's memory, address space and descriptors.
 #include <gtest/gtest.h>
 #include <malloc.h>
 #include <sys/resource.h>
@@ -61,6 +61,16 @@ TEST_F(Footprint, AHandleReadsAndFlushesARecordThatIsStagedBeyondWhatItHasMapped
     const OwnSlot slot(early.log().region());
     Flusher(early.log(), slot).await(early.ordered(), early.deadline());
   }
+}
+
+TEST_F(Footprint, ASecondDatabaseInADirectoryTakesFiveDescriptors) {
+  const auto descriptors = [] {
+    return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {});
+  };
+  const Database first = Database::open(path_);
+  const int64_t with_one = descriptors();
+  const Database second = Database::open(directory_.file("second"));
+  EXPECT_LE(descriptors(), with_one + 5);
 }
 
 TEST_F(Footprint, ALaneInALargeCrowdCachesFewPages) {

@@ -71,6 +71,23 @@ fs::path plainest_text(const fs::path& text, const Description& directory) {
   return !error && same ? plain / text.filename() : text;
 }
 
+// So that a process has few descriptors for many databases. The mount counts too, since it may be read-only, and `fresh` is
+// not shared if the kernel does not name that.
+std::shared_ptr<Description> share_directory(const std::shared_ptr<Description>& fresh,
+                                             Description::InChild in_child) {
+  static char kind;
+  struct statx status {};
+  if (statx(fresh->descriptor(), "", AT_EMPTY_PATH, STATX_MNT_ID, &status) != 0 ||
+      (status.stx_mask & STATX_MNT_ID) == 0)
+    return fresh;
+  const std::array<uint64_t, 2> way{status.stx_mnt_id, static_cast<uint64_t>(in_child)};
+  const std::pair key(&kind, checksum(bytes_of(way), fresh->identity().digest()));
+  const auto found = std::static_pointer_cast<Description>(process_object(key, nullptr));
+  if (found && found->identity() == fresh->identity() && !found->is_lost()) return found;
+  process_object(key, fresh);
+  return fresh;
+}
+
 }  // namespace
 
 // The kernel finds each directory. Only a link in the last place is followed here, since the side files
@@ -100,7 +117,7 @@ Path resolve_path(const Path& path) {
     }
     text = plainest_text(text, *directory);
     found.text_ = text;
-    found.directory_ = directory;
+    found.directory_ = share_directory(directory, Description::InChild::closed);
     const std::optional<std::string> target = read_link(*directory, name.c_str(), text);
     if (!target) break;
     const std::optional<FileStatus> followed =
@@ -125,6 +142,7 @@ Path keep_across_forks(const Path& path) {
   kept.directory_ = std::make_shared<Description>(Description::InChild::open);
   if (!kept.directory_->open([&] { return fcntl(at.directory, F_DUPFD_CLOEXEC, 0); }))
     fail_with(errno, path, "hold its directory");
+  kept.directory_ = share_directory(kept.directory_, Description::InChild::open);
   return kept;
 }
 

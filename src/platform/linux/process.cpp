@@ -243,7 +243,10 @@ std::shared_ptr<void> process_object(std::pair<const void*, uint64_t> key,
     if (current.compare_exchange_strong(objects, fresh.get())) objects = fresh.release();
   }
   const std::lock_guard lock(objects->mutex);
-  if (successor) objects->by_key[key] = successor;
+  if (successor) {
+    std::erase_if(objects->by_key, [](const auto& entry) { return entry.second.expired(); });
+    objects->by_key[key] = successor;
+  }
   return objects->by_key[key].lock();
 }
 
