@@ -63,6 +63,10 @@ inline std::string space_key(Bytes table_name) {
   return std::string(space_key_prefix).append(table_name);
 }
 
+inline std::string rows_key(Bytes table_name) {
+  return "rows of " + std::string(table_name);
+}
+
 // For whoever changes a table behind the drop-in's back, so that it measures the table again.
 inline void forget_space(Transaction& transaction, Bytes table_name) {
   if (const std::optional<Table> notes = transaction.find_table(notes_table_name)) {
@@ -119,6 +123,7 @@ inline void forget_table(Transaction& transaction, Bytes name) {
   save_order(transaction, name, 0);
   if (const std::optional<Table> notes = transaction.find_table(notes_table_name)) {
     transaction.erase(*notes, space_key(name));
+    transaction.erase(*notes, rows_key(name));
   }
 }
 

@@ -26,14 +26,26 @@ Options options_of_copy() {
 }
 
 void load_and_close(Database target, Snapshot snapshot) {
+  std::map<std::string, uint64_t> rows;
   for (const std::string& name : snapshot.table_names()) {
     BulkLoader loader = target.bulk_load(target.table(name));
-    for (const auto [key, value] : snapshot.scan(*snapshot.find_table(name))) loader.append(key, value);
+    uint64_t& count = rows[name];
+    for (const auto [key, value] : snapshot.scan(*snapshot.find_table(name))) {
+      loader.append(key, value);
+      ++count;
+    }
     loader.commit();
   }
   target.update([&](Transaction& copy) {
     lower_high_water_mark(copy);
-    if (const auto count = commit_count_note.read(snapshot)) commit_count_note.write(copy, *count);
+    const std::optional<uint64_t> id = commit_count_note.read(snapshot);
+    if (!id) return;
+    RowCounts counts(copy);
+    for (const auto& [name, count] : rows) {
+      if (name != notes_table_name) counts.set(name, copy.create_table(name), count);
+    }
+    counts.save(*id);
+    commit_count_note.write(copy, *id);
   });
   target.close();
 }

@@ -100,6 +100,7 @@ void empty(MDB_txn& txn, Bytes name, Table table) {
   }
   txn.family.ledger->change(name, txn.family.ledger->of(name), {});
   txn.family.lent.forget(table);
+  txn.family.ledger->row_counts.set(name, table, 0);
   transaction.erase(table, Range{});
 }
 
@@ -133,7 +134,6 @@ int mdb_dbi_flags(MDB_txn* txn, MDB_dbi dbi, unsigned* flags) {
   return guarded(txn, [&] { required(flags) = txn->view(dbi).order; });
 }
 
-// Any Wharf program may add rows, so an exact count takes a walk over the keys.
 int mdb_stat(MDB_txn* txn, MDB_dbi dbi, MDB_stat* stat) {
   PASS_ON_IF_REAL(mdb_stat, txn, dbi, stat);
   return guarded(txn, [&] {
@@ -141,10 +141,9 @@ int mdb_stat(MDB_txn* txn, MDB_dbi dbi, MDB_stat* stat) {
     if (dbi < unnamed_dbi) return;
     const View view = txn->view(dbi);
     if (view.is_missing()) return;
-    size_t entries = 0;
-    Cursor cursor = txn->reading().scan(view.table);
-    for (bool on_row = cursor.first(); on_row; on_row = cursor.next()) ++entries;
-    const std::optional<Ledger>& ledger = txn->family.ledger;
+    std::optional<Ledger>& ledger = txn->family.ledger;
+    const size_t entries = ledger ? ledger->row_counts.of(view.name, view.table)
+                                  : count_entries(txn->reading(), view.name, view.table);
     *stat = (ledger ? ledger->of(view.name) : space_of(txn->reading(), view.name)).stat(entries);
   });
 }

@@ -2,6 +2,8 @@
 //
 // Some programs keep one read transaction for days and read the same rows again and again. So once the
 // copies outgrow the heap, a read transaction remembers where they are, and returns the same copy again.
+// Listing a copy in the hash table costs more than the rest of a scan. So that is put off for as long as the keys keep rising
+// or keep falling, since none of them can then be a repeat.
 #pragma once
 
 #include <atomic>
@@ -22,10 +24,13 @@ class ReturnedRows {
   ReturnedRows& operator=(const ReturnedRows&) = delete;
   ~ReturnedRows() { check_unwritten(); }
 
-  // An earlier copy of the row, if one is remembered.
-  std::optional<Row> find(uint64_t table, Bytes key) const {
+  // An earlier copy of the row, if one is remembered. Call it before each `add`.
+  std::optional<Row> find(uint64_t table, Bytes key, Bytes stored_key) {
+    if (!remembers()) return std::nullopt;
+    follow_walk(table, stored_key);
     return slots_.empty() ? std::nullopt : look_up(table, key);
   }
+
   // Copies the key, and leaves room for a value that the caller fills in at once.
   Row add(uint64_t table, Bytes key, size_t value_bytes);
   // A lasting copy of the key, for a caller that wants no value.
@@ -58,12 +63,22 @@ class ReturnedRows {
     uint64_t hash = 0;
     const Header* header = nullptr;
   };
+  // Copies that lie one after another.
+  struct Stretch {
+    const char* begin;
+    const char* end;
+  };
   struct Watched {
     Bytes bytes;
     size_t hash;
     const Watched* earlier;
   };
 
+  static Row row_after(const Header* header);
+  bool remembers() const { return unchanging_ && memory_.outgrew_heap(); }
+  void follow_walk(uint64_t table, Bytes stored_key);
+  void list(const Header* header);
+  void list_stretches();
   void check_unwritten() noexcept;
   std::optional<Row> look_up(uint64_t table, Bytes key) const;
   bool is_parents_table() const;
@@ -78,6 +93,10 @@ class ReturnedRows {
   uint64_t made_in_fork_ = 0;
   bool cannot_grow_ = false;
   size_t remembered_ = 0;
+  std::vector<Stretch> unlisted_;  // of the current walk
+  uint64_t walked_table_ = 0;
+  std::string walked_key_;
+  int walk_order_ = 0;                // of its last key to the one before, or 0 if it has had only one
   const Watched* watched_ = nullptr;  // a list in memory_
 };
 

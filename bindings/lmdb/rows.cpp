@@ -38,7 +38,7 @@ std::optional<Row> lasting_row(MDB_txn& txn, Table table, Bytes key, Bytes store
   const bool lends = lends_values(txn);
   if (const std::optional<Row> lent = lends ? family.lent.lend_again(table, stored_key) : std::nullopt)
     return family.returned.hand_out(*lent);
-  if (const std::optional<Row> earlier = family.returned.find(table.id, key))
+  if (const std::optional<Row> earlier = family.returned.find(table.id, key, stored_key))
     return family.returned.hand_out(*earlier);
   RowCopy copy(family.returned, table, key);
   try {
@@ -144,9 +144,11 @@ int MDB_txn::put(MDB_dbi dbi, const MDB_val* key, MDB_val* data, unsigned flags)
   const bool was_like_listing = dbi == unnamed_dbi && old && has_form_of_listing(given, *old);
   change([&] {
     if (reserves) data->mv_data = reserve(family, data->mv_size, old);
-    take_space(*this, target.name, old_space, Space::of_row(given.size(), data->mv_size));
+    const Space new_space = Space::of_row(given.size(), data->mv_size);
+    take_space(*this, target.name, old_space, new_space);
     if (was_like_listing) forget_left_over(*this, given);
     if (!old) {
+      family.ledger->row_counts.add(target.name, table, 1, family.ledger->of(target.name) == new_space);
       for (MDB_cursor* cursor : family.cursors[dbi]) cursor->settle(table);
     }
     transaction.put(table, stored, reserves ? Bytes() : from_lmdb(data));
@@ -172,6 +174,7 @@ int MDB_txn::erase(MDB_dbi dbi, Bytes key) {
     protect_listing(*this, dbi, key);
     if (is_like_listing) forget_left_over(*this, key);
     family.ledger->change(target.name, Space::of_row(key.size(), old->size()), {});
+    family.ledger->row_counts.add(target.name, table, -1, false);
     transaction.erase(table, stored);
     family.lent.forget(table, stored);
     for (MDB_cursor* cursor : family.cursors[dbi]) cursor->notice_deletion(stored);

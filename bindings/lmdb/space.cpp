@@ -68,7 +68,9 @@ bool is_counted(Snapshot& snapshot, Bytes name) {
 }
 
 Ledger::Ledger(Transaction& transaction)
-    : transaction_(&transaction), total_(total_space_note.read(transaction).value_or(TotalSpace{})) {}
+    : row_counts(transaction),
+      transaction_(&transaction),
+      total_(total_space_note.read(transaction).value_or(TotalSpace{})) {}
 
 Space Ledger::of(Bytes name) const {
   const auto found = tables_.find(name);
@@ -103,6 +105,7 @@ void Ledger::change(Bytes name, const Space& from, const Space& to) {
 void Ledger::remove(Bytes name) {
   change_total(entry(name), {});
   tables_.erase(tables_.find(name));
+  row_counts.remove(name);
   transaction_->erase(transaction_->create_table(notes_table_name), space_key(name));
 }
 

@@ -12,6 +12,7 @@
 #include "lmdb/errors.h"
 #include "lmdb/lent_values.h"
 #include "lmdb/notes.h"
+#include "lmdb/row_counts.h"
 
 namespace wharf::lmdb {
 
@@ -65,6 +66,7 @@ class Ledger {
   void save() const;
 
   bool is_exact = false;  // they are known to agree with the rows
+  RowCounts row_counts;
 
  private:
   Space& entry(Bytes name);

@@ -131,7 +131,9 @@ void abort_nested(MDB_txn& txn, MDB_txn& parent) {
 void write_notes(MDB_txn& txn, Transaction& transaction) {
   using namespace std::chrono;
   txn.family.ledger->save();
-  commit_count_note.write(transaction, txn.id());
+  const size_t id = txn.id();
+  txn.family.ledger->row_counts.save(id);
+  commit_count_note.write(transaction, id);
   commit_time_note.write(transaction, nanoseconds(system_clock::now().time_since_epoch()).count());
   const size_t map_bytes = txn.env.map_bytes;
   if (map_size_note.read(transaction) < map_bytes) map_size_note.write(transaction, map_bytes);

@@ -58,6 +58,32 @@ TEST_F(DropInNotes, EachCommandThatWritesMovesTheTransactionId) {
   }
 }
 
+TEST_F(DropInNotes, RowsAreCountedWithoutAWalkUntilAnotherProgramCommits) {
+  const auto entries = [&](unsigned flags) {
+    MDB_txn* txn = begin(flags);
+    MDB_stat stat{};
+    EXPECT_EQ(mdb_stat(txn, dbi, &stat), 0);
+    mdb_txn_abort(txn);
+    return stat.ms_entries;
+  };
+  store("a", "v");
+  store("b", "v");
+  store("a", "again");
+  EXPECT_EQ(entries(MDB_RDONLY), 2);
+  natively(
+      [](Transaction& transaction) {  // writing the id too hides this commit, which only a walk would notice
+        const Table notes = *transaction.find_table("__lmdb__");
+        transaction.put(notes, "commits", *transaction.get(notes, "commits"));
+        transaction.put(*transaction.find_table(""), "c", "v");
+      });
+  EXPECT_EQ(entries(MDB_RDONLY), 2);
+  natively([](Transaction& transaction) { transaction.put(*transaction.find_table(""), "d", "v"); });
+  EXPECT_EQ(entries(MDB_RDONLY), 4);
+  store("e", "v");
+  EXPECT_EQ(entries(MDB_RDONLY), 5);
+  EXPECT_EQ(entries(0), 5);
+}
+
 TEST_F(DropInNotes, EachKindOfNativeCommitMovesTheTransactionIdByOne) {
   Database database = Database::open(data_file());
   size_t id = 0;
