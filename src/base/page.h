@@ -100,6 +100,8 @@ class PageReader {
   virtual SkimmedPage skim(PageId id, bool /*is_leaf*/) { return {read(id)}; }
   // Copies the start of the page's body, bypassing the cache: for pages that are read once.
   virtual void read_into(PageId id, MutableBytes body) = 0;
+  // The same for consecutive pages, if there is a quicker way for the first few. Returns how many bytes it has filled.
+  virtual size_t try_read_many_into(PageId /*first*/, MutableBytes /*bodies*/) { return 0; }
   // A hint that these pages will be read soon.
   virtual void prefetch(PageId first, uint32_t count) = 0;
   // Whether reads have lately waited for the disk, so that such hints pay even for single pages.

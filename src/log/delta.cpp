@@ -45,6 +45,10 @@ size_t encode_delta(const char* before, ByteSpan after, char* out) {
     while (at < size && same_word(at)) at += word_bytes;
     if (at == size) return end - out;
     const size_t begin = at;
+    at += word_bytes;
+    while (at + 4 * word_bytes <= size && !same_word(at) && !same_word(at + word_bytes) &&
+           !same_word(at + 2 * word_bytes) && !same_word(at + 3 * word_bytes))
+      at += 4 * word_bytes;
     while (at < size && !same_word(at)) at += word_bytes;
     end = put_run(after, begin, at, end);
   }

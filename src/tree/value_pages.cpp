@@ -25,6 +25,21 @@ PageId last_run_page(PageReader& pages, const Value& value) {
   return first.header().last;
 }
 
+void copy_run(PageReader& pages, Run run, MutableBytes out) {
+  constexpr uint32_t prefetch_pages = 512;
+  constexpr uint32_t many_pages_min = 4;  // fewer are read more quickly through the mapping
+  for (PageId id = run.first, asked_to = id; !out.empty();) {
+    size_t size = run.count >= many_pages_min ? pages.try_read_many_into(id, out) : 0;
+    if (id >= asked_to && size < out.size() && id + 1 < run.end()) {
+      asked_to = std::min<uint64_t>(run.end(), uint64_t{id} + prefetch_pages);
+      pages.prefetch(id, asked_to - id);
+    }
+    if (size == 0) pages.read_into(id, out.first(size = std::min<size_t>(pages.body_bytes(), out.size())));
+    out = out.subspan(size);
+    id += size / pages.body_bytes();
+  }
+}
+
 // Returns the first of them.
 PageId write_run_pages(PageSink& sink, uint32_t body_bytes, std::span<const Run> runs) {
   reached("tree.value_indexed");
@@ -126,14 +141,9 @@ void copy_value(PageReader& pages, const Value& value, MutableBytes out) {
   }
   MutableBytes unread = out.first(value.paged_bytes);
   walk_value(pages, value, [&pages, &unread](Run run) {
-    constexpr uint32_t prefetch_pages = 512;
-    for (uint32_t i = 0; i < run.count; ++i) {
-      const uint32_t pages_ahead = std::min(prefetch_pages, run.count - i);
-      if (i % prefetch_pages == 0 && pages_ahead > 1) pages.prefetch(run.first + i, pages_ahead);
-      const size_t size = std::min<size_t>(pages.body_bytes(), unread.size());
-      pages.read_into(run.first + i, unread.first(size));
-      unread = unread.subspan(size);
-    }
+    const size_t size = std::min(size_t{run.count} * pages.body_bytes(), unread.size());
+    copy_run(pages, run, unread.first(size));
+    unread = unread.subspan(size);
   });
 }
 

@@ -111,7 +111,8 @@ void Api::on_step(std::string_view step) {
   if (!step.starts_with("txn.") && !step.starts_with("exclusive.") && !step.starts_with("feed.") &&
       !step.starts_with("restore.") && !step.starts_with("prints.") && step != "read.mid_copy" &&
       step != "flush.before_sync" && step != "log.mapped" && step != "commit.rehearsed" &&
-      step != "commit.after_order" && step != "commit.part_kept" && step != "versions.short_cut")
+      step != "commit.after_order" && step != "commit.part_kept" && step != "versions.short_cut" &&
+      step != "read.image_among_many")
     return;
   std::unique_lock lock(mutex_);
   ++reached_[step];
