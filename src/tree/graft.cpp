@@ -1,5 +1,7 @@
 #include "tree/graft.h"
 
+#include <vector>
+
 #include "base/fail.h"
 #include "base/hooks.h"
 #include "tree/cursor.h"

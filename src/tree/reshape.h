@@ -40,4 +40,8 @@ void attach_leaf(PageEditor& pages, Path& path, std::string_view first_key, Page
 // Takes the path's leaf, which is below a branch, out of the tree without editing or freeing it. The path is cleared.
 void detach_leaf(PageEditor& pages, Path& path);
 
+// Frees up to `count` siblings after the path's leaf without reading them, and so without their large values. Returns
+// whether it has freed any. Then the path is cleared.
+bool drop_leaves_after(PageEditor& pages, Path& path, uint32_t count);
+
 }  // namespace wharf::tree

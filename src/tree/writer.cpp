@@ -111,16 +111,32 @@ std::optional<std::string> Writer::erase_range(std::string_view begin, std::opti
     const Step& at = path_.leaf();
     if (end && at.node.compare(at.index, *end) >= 0) return std::nullopt;
     if (!first_step && pages_->pages_left() < erase_pages_max()) return at.node.key(at.index);
-    erase_in_leaf(end, value_pages);
+    if (!drop_next_leaves(end, value_pages)) erase_in_leaf(end, value_pages);
   }
+}
+
+bool Writer::may_free_values(ValuePages value_pages) {
+  return value_pages == ValuePages::free &&
+         (path_[0].node.header().root_flags & NodeHeader::has_large_values) != 0;
+}
+
+// Frees, unread, the siblings after the path's leaf that cover only keys before `end`. Returns whether there were any.
+bool Writer::drop_next_leaves(std::optional<std::string_view> end, ValuePages value_pages) {
+  if (path_.depth() == 1 || may_free_values(value_pages) || (end && path_.leaf_ends_after(*end)))
+    return false;
+  const Step& parent = path_[path_.depth() - 2];
+  const uint32_t stop = end ? parent.node.child_index(*end) : parent.node.count();
+  // Each may take a page of the free list too.
+  const uint32_t room = (pages_->pages_left() - std::min(pages_->pages_left(), erase_pages_max())) / 2;
+  return stop > parent.index + 1 &&
+         drop_leaves_after(*pages_, path_, std::min(stop - parent.index - 1, room));
 }
 
 // Erases the path's row and as many after it as the range and the commit allow.
 void Writer::erase_in_leaf(std::optional<std::string_view> end, ValuePages value_pages) {
   Step& at = path_.leaf();
   uint32_t stop = std::max(at.index + 1, end ? at.node.search(*end).index : at.node.count());
-  if (value_pages == ValuePages::free &&
-      (path_[0].node.header().root_flags & NodeHeader::has_large_values) != 0) {
+  if (may_free_values(value_pages)) {
     const uint32_t pages_needed = erase_pages_max();
     for (uint32_t index = at.index; index < stop; ++index) {
       release_value(index);

@@ -61,6 +61,8 @@ class Writer {
   void store_row(std::string_view key, bool exists, const Value& value);
   bool remove_row(std::string_view key, ValuePages value_pages);
   void release_value(uint32_t index);
+  bool may_free_values(ValuePages value_pages);
+  bool drop_next_leaves(std::optional<std::string_view> end, ValuePages value_pages);
   void erase_in_leaf(std::optional<std::string_view> end, ValuePages value_pages);
 
   PageEditor* pages_;

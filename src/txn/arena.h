@@ -11,6 +11,7 @@
 
 #include "platform/process.h"
 #include "tree/keys.h"
+#include "txn/spare_buffers.h"
 #include "wharf/wharf.h"
 
 namespace wharf::txn {
@@ -24,6 +25,8 @@ class Arena final : std::pmr::memory_resource {
     void* next;
     size_t left;
   };
+
+  explicit Arena(SpareBuffers* spares = nullptr) : spares_(spares) {}
 
   Bytes copy(Bytes bytes) {
     if (bytes.empty()) return "";
@@ -47,9 +50,9 @@ class Arena final : std::pmr::memory_resource {
     };
     if (lies_in(mark.next, mark.left)) return past_piece(mark);
     for (size_t index = mark.blocks; index < blocks_.size(); ++index) {
-      const Block& block = blocks_[index];
-      if (lies_in(block.bytes.get(), block.size))
-        return past_piece({index + 1, block.size, block.bytes.get(), block.size});
+      const Buffer& block = blocks_[index];
+      if (lies_in(block.data(), block.size()))
+        return past_piece({index + 1, block.size(), const_cast<char*>(block.data()), block.size()});
     }
     return mark;
   }
@@ -58,26 +61,27 @@ class Arena final : std::pmr::memory_resource {
     blocks_.resize(mark.blocks);
     top_ = mark;
   }
-  void reset() { rewind(bottom()); }
+  void reset() {
+    for (; spares_ != nullptr && !blocks_.empty(); blocks_.pop_back())
+      spares_->give_back(std::move(blocks_.back()));
+    rewind(bottom());
+  }
 
  private:
   static constexpr size_t kept_bytes = 16 << 10;
   static constexpr size_t huge_block_bytes_min = 4
                                                  << 20;  // faults of small pages cost more than filling them
 
-  struct Block {
-    std::unique_ptr<char[]> bytes;
-    size_t size = 0;
-  };
-
   Mark bottom() const { return {0, kept_bytes, kept_.get(), kept_bytes}; }
 
   void* do_allocate(size_t bytes, size_t alignment) override {
     while (std::align(alignment, bytes, top_.next, top_.left) == nullptr) {
       const size_t size = std::max(bytes + alignment, top_.block_bytes + top_.block_bytes / 2);
-      blocks_.push_back({std::make_unique_for_overwrite<char[]>(size), size});
-      if (size >= huge_block_bytes_min) platform::prefer_huge_pages(blocks_.back().bytes.get(), size);
-      top_ = {blocks_.size(), size, blocks_.back().bytes.get(), size};
+      Buffer block = spares_ != nullptr ? spares_->take(size) : Buffer();
+      char* const start = block.extend(size).data();
+      blocks_.push_back(std::move(block));
+      if (size >= huge_block_bytes_min) platform::prefer_huge_pages(start, size);
+      top_ = {blocks_.size(), size, start, size};
     }
     return take(bytes);
   }
@@ -89,7 +93,8 @@ class Arena final : std::pmr::memory_resource {
   bool do_is_equal(const memory_resource& other) const noexcept override { return this == &other; }
 
   std::unique_ptr<char[]> kept_ = std::make_unique_for_overwrite<char[]>(kept_bytes);
-  std::vector<Block> blocks_;
+  SpareBuffers* spares_;
+  std::vector<Buffer> blocks_;
   Mark top_ = bottom();
 };
 

@@ -62,7 +62,7 @@ Engine::WorkspacePtr Engine::idle_workspace() {
   Workspace* spare = spare_.load();
   if (spare != nullptr && spare_.compare_exchange(spare, nullptr)) return {spare, {this}};
   if (std::unique_ptr<Workspace> idle = idle_.take()) return {idle.release(), {this}};
-  return {std::make_unique<Workspace>(pager_).release(), {this}};
+  return {std::make_unique<Workspace>(pager_, spare_buffers_).release(), {this}};
 }
 
 Engine::WorkspacePtr Engine::begin(Mode mode, Start start) {

@@ -51,6 +51,7 @@ class Engine {
   Pager& pager() { return pager_; }
   Claims& claims() { return claims_; }
   Cleanup& cleanup() { return cleanup_; }
+  SpareBuffers& spare_buffers() { return spare_buffers_; }
   platform::FileIdentity file_identity() const {
     return file_identity_;
   }  // the same for every handle on the database
@@ -77,6 +78,7 @@ class Engine {
   platform::FileIdentity file_identity_;
   Claims claims_;
   Cleanup cleanup_;
+  SpareBuffers spare_buffers_{pager_.errors()};
   platform::Atomic<LogPosition> confirmed_{};
   platform::Atomic<Workspace*> spare_{};  // an idle workspace, which one thread gets without a lock
   IdlePool<Workspace> idle_;

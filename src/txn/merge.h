@@ -100,7 +100,7 @@ class MergeCursor {
   // The current row, which comes either from `writes` or from a tree.
   Bytes key() const { return key_; }
   const Write* buffered() const { return stored_ == nullptr ? &buffered_ : nullptr; }
-  tree::Value stored() const { return stored_->rows.value(); }
+  [[gnu::always_inline]] tree::Value stored() const { return stored_->rows.value(); }
 
  private:
   struct Input {

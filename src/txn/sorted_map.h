@@ -29,7 +29,9 @@ class SortedMap {
   static_assert(std::is_trivially_copyable_v<Entry>);
 
  private:
-  static bool is_less(Key left, Key right) { return tree::compare_keys(left, right) < 0; }
+  [[gnu::always_inline]] static bool is_less(Key left, Key right) {
+    return tree::compare_keys(left, right) < 0;
+  }
 
   struct Leaf {
     Entry* entries;
@@ -95,8 +97,10 @@ class SortedMap {
     return place->first == key ? ++place : place;
   }
   const Value* find(Key key) const {
+    const int order = empty() ? -1 : tree::compare_keys(back().first, key);
+    if (order <= 0) return order == 0 ? &back().second : nullptr;
     const Iterator place = lower_bound(key);
-    return place != end() && place->first == key ? &place->second : nullptr;
+    return place->first == key ? &place->second : nullptr;
   }
 
   void clear() {

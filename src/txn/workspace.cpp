@@ -28,10 +28,11 @@ void check_table_count(std::string_view path, uint64_t count) {
        " tables (limits::tables_max); drop some first");
 }
 
-Workspace::Workspace(Pager& pager)
+Workspace::Workspace(Pager& pager, SpareBuffers& spares)
     : pager_(pager),
       lane_(pager.lane()),
       key_bytes_max_(tree::key_bytes_max(pager.body_bytes())),
+      own_writes_(&spares),
       // Far from other workspaces' ids, so that another transaction's savepoint is refused.
       last_savepoint_(platform::random_u64() >> 1) {}
 

@@ -21,7 +21,7 @@ class Workspace {
   // With more reads, `advance` indexes them by leaf.
   static constexpr size_t unindexed_reads_max = 1000;
 
-  explicit Workspace(Pager& pager);
+  Workspace(Pager& pager, SpareBuffers& spares);
 
   // Starts a transaction, in place of any earlier one.
   void begin(Mode mode, Start start);
@@ -52,6 +52,7 @@ class Workspace {
   void erase(Table table, const Range& range);
   void add(Table table, Bytes key, uint64_t amount);
   void put_loaded(Table table, Hidden rows) { writes_->put_loaded(table.id, rows); }  // a load's only write
+  void note_replaced(Table table, KeyRange range) { writes_->note_replaced(table.id, range); }
   Table create_table(Bytes name);
   void drop_table(Table table);
   Savepoint savepoint();

@@ -1,11 +1,15 @@
 #include "txn/workspace_cursor.h"
 
+#include "base/hooks.h"
+#include "platform/faults.h"
+
 namespace wharf::txn {
 namespace {
 
 // A walk is noted in stretches of about this many leaves, so that a change to one leaf costs only its
 // stretch to compare. Each starts with a seek, which lists every leaf that the stretch depends on.
 constexpr size_t stretch_leaves = 4;
+constexpr uint64_t replaced_rows_min = 1024;  // fewer are overwritten more quickly than erased and grafted
 
 }  // namespace
 
@@ -22,6 +26,7 @@ WorkspaceCursor::WorkspaceCursor(Workspace& workspace, Table table, Range range)
 
 WorkspaceCursor::~WorkspaceCursor() {
   if (writable_) workspace_.loans().erase(loan_);
+  end_streak();
   finish_read();
 }
 
@@ -47,6 +52,7 @@ bool WorkspaceCursor::seek_before(std::optional<Bytes> key) {
 }
 
 bool WorkspaceCursor::seek_past_gap(std::optional<Bytes> key, Direction direction) {
+  end_streak();
   const WriteSet& writes = workspace_.writes();
   const TableWrites* const own = writes.find(table_.id);
   if (own == nullptr) return start_at(key, direction, false);
@@ -71,6 +77,27 @@ bool WorkspaceCursor::stay_off_rows() const {
        "the cursor lost its place when its last move failed; seek to a key to go on");
 }
 
+void WorkspaceCursor::extend_streak() {
+  const Bytes key = merged_.key();
+  if (streak_.rows == 0) {
+    streak_.first = key;
+    streak_.began_at = workspace_.writes().version();
+  }
+  if (streak_.last.size() != key.size()) streak_.last.resize(key.size());
+  tree::copy_bytes(streak_.last.data(), key);
+  ++streak_.rows;
+}
+
+void WorkspaceCursor::end_streak() noexcept {
+  const uint64_t rows = std::exchange(streak_.rows, 0);
+  if (rows == 0 || (rows < replaced_rows_min && !sometimes("txn.replaces_few"))) return;
+  if (workspace_.writes().has_rolled_back_since(streak_.began_at)) return;
+  unrecorded("the note only saves time", [&] {
+    const auto [low, high] = std::minmax(streak_.first, streak_.last);
+    workspace_.note_replaced(table_, {low, high + '\0'});
+  });
+}
+
 bool WorkspaceCursor::is_stretch_full() {
   return read().leaves.size() >= stretch_leaves + 2 * shape_.layer_count;
 }
@@ -84,6 +111,9 @@ bool WorkspaceCursor::repeats_read(std::optional<Bytes> key, Direction direction
 bool WorkspaceCursor::step_with_care(Direction direction) {
   const bool same_read = direction == merged_.direction() && !(notes_ && is_stretch_full());
   const WriteSet& writes = workspace_.writes();
+  const TableWrites* const own = writes_version_ != writes.version() ? writes.find(table_.id) : nullptr;
+  const bool leaves_written_row = own != nullptr && own->rows.find(merged_.key()) != nullptr;
+  leaves_written_row&& direction == merged_.direction() ? extend_streak() : end_streak();
   if (same_read && writes_version_ == writes.version()) {
     place_ = Place::lost;
     return arrive(merged_.step());
@@ -144,7 +174,12 @@ bool WorkspaceCursor::arrive(bool on_row) {
 
 Bytes WorkspaceCursor::value() {
   const Write* write = merged_.buffered();
-  if (write == nullptr) return tree::read_value(workspace_.lane(), merged_.stored(), value_bytes_);
+  if (write == nullptr) {
+    const tree::Value stored = merged_.stored();
+    if (!stored.is_large()) return stored.local;
+    const platform::OwnCodeOnly own_code;
+    return tree::read_value(workspace_.lane(), stored, value_bytes_);
+  }
   if (write->kind == Write::Kind::put) return write->value;
   value_bytes_ = workspace_.sum(table_.id, key(), write->amount, std::nullopt).bytes();
   return value_bytes_;

@@ -28,8 +28,18 @@ class WorkspaceCursor final : private tree::LeafObserver {
  private:
   enum class Place : uint8_t { no_row, on_row, lost };
 
+  // Rows that the cursor has stepped through, each of which had been written when it was left.
+  struct Streak {
+    uint64_t rows = 0;
+    uint64_t began_at = 0;  // the write set's version
+    std::string first;
+    std::string last;
+  };
+
   void entered(const PageRef& leaf) override;
   bool seek_past_gap(std::optional<Bytes> key, Direction direction);
+  void extend_streak();
+  void end_streak() noexcept;
   bool is_stretch_full();
   bool repeats_read(std::optional<Bytes> key, Direction direction);
   bool step_with_care(Direction direction);
@@ -56,6 +66,7 @@ class WorkspaceCursor final : private tree::LeafObserver {
       false;  // the read is new, so its beginning is not yet where a backward walk has got to
   std::string start_;
   std::optional<Gap> gap_;
+  Streak streak_;
   std::string value_bytes_;
   MergeCursor merged_;
   WriteSet::Loans::iterator loan_;  // if it is writable

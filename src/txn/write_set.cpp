@@ -54,16 +54,16 @@ void WriteSet::erase(uint64_t table, Bytes key) {
 }
 
 // Joins the range with those that it touches.
-void WriteSet::add_erased(TableWrites::Ranges& erased, KeyRange range) {
+void WriteSet::add_range(TableWrites::Ranges& ranges, KeyRange range) {
   if (range.end) range.end = arena_.copy(*range.end);
   const bool is_past_all =
-      erased.empty() || (erased.back().second && tree::compare_keys(*erased.back().second, range.begin) < 0);
-  if (is_past_all) return assign(erased, range.begin, range.end);
+      ranges.empty() || (ranges.back().second && tree::compare_keys(*ranges.back().second, range.begin) < 0);
+  if (is_past_all) return assign(ranges, range.begin, range.end);
   const auto is_reached = [&](auto other) {
-    return other != erased.end() && (!range.end || other->first <= *range.end);
+    return other != ranges.end() && (!range.end || other->first <= *range.end);
   };
-  auto other = erased.upper_bound(range.begin);
-  if (other != erased.begin()) {
+  auto other = ranges.upper_bound(range.begin);
+  if (other != ranges.begin()) {
     auto before = other;
     --before;
     if (!before->second || *before->second >= range.begin) other = before;
@@ -72,8 +72,8 @@ void WriteSet::add_erased(TableWrites::Ranges& erased, KeyRange range) {
     range.begin = std::min(range.begin, other->first);
     if (range.end && (!other->second || *other->second > *range.end)) range.end = other->second;
   }
-  assign(erased, range.begin, range.end);
-  for (other = erased.upper_bound(range.begin); is_reached(other);) other = erased.erase(other, undo_log());
+  assign(ranges, range.begin, range.end);
+  for (other = ranges.upper_bound(range.begin); is_reached(other);) other = ranges.erase(other, undo_log());
 }
 
 // Removing comes last. It can fail only where there is a savepoint, and then it can be undone.
@@ -81,7 +81,7 @@ void WriteSet::erase(uint64_t table, KeyRange range) {
   TableWrites& writes = writes_to(table);
   const size_t undo_count = undo_.size();
   try {
-    if (!writes.created) add_erased(writes.erased, range);
+    if (!writes.created) add_range(writes.erased, range);
     for (auto row = writes.rows.lower_bound(range.begin);
          row != writes.rows.end() && range.ends_after(row->first);) {
       row = writes.rows.erase(row, undo_log());

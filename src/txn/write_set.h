@@ -34,7 +34,7 @@ struct TableWrites {
   using Rows = SortedMap<Write>;
   using Ranges = SortedMap<std::optional<Bytes>>;  // begin to end; they never touch
 
-  explicit TableWrites(std::pmr::memory_resource* memory) : rows(memory), erased(memory) {}
+  explicit TableWrites(std::pmr::memory_resource* memory) : rows(memory), erased(memory), replaced(memory) {}
   std::optional<KeyRange> erased_around(Bytes key) const;
   bool has_rows_to_commit() const {
     return !dropped && (created || loaded.root != 0 || !rows.empty() || !erased.empty());
@@ -46,6 +46,9 @@ struct TableWrites {
 
   Rows rows;
   Ranges erased;
+  // A hint: ranges that the transaction has read, and whose every committed row it writes or erases. Erasing them first
+  // changes nothing, and spares a large transaction from merging row by row.
+  Ranges replaced;
   Hidden loaded;            // a bulk load's rows, in place of those two
   Bytes name;               // if created or dropped
   uint64_t revived_at = 0;  // the write set's version at the last put or add
@@ -72,11 +75,14 @@ class WriteSet {
     int64_t tables_added = 0;
   };
 
+  explicit WriteSet(SpareBuffers* spares = nullptr) : arena_(spares) {}
+
   void put(uint64_t table, Bytes key, Bytes value);
   void erase(uint64_t table, Bytes key);
   void erase(uint64_t table, KeyRange range);
   // False, with nothing changed, if this transaction put a value there that is not a counter.
   bool add(uint64_t table, Bytes key, uint64_t amount);
+  void note_replaced(uint64_t table, KeyRange range) { add_range(writes_to(table).replaced, range); }
   void put_loaded(uint64_t table, Hidden rows) { writes_to(table).loaded = rows; }
   void create_table(uint64_t table, Bytes name);
   void drop_table(uint64_t table, Bytes name);
@@ -112,7 +118,7 @@ class WriteSet {
 
   TableWrites& writes_to(uint64_t table);
   void set_row(TableWrites& table, Bytes key, const Write& write);
-  void add_erased(TableWrites::Ranges& erased, KeyRange range);
+  void add_range(TableWrites::Ranges& ranges, KeyRange range);
   void undo_to(size_t undo_count);
   template <class Value>
   void assign(SortedMap<Value>& map, Bytes key, const std::type_identity_t<Value>& value);

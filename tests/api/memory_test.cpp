@@ -1,4 +1,6 @@
 // A transaction's memory follows what it holds, and not how long it has run.
+#include <thread>
+
 #include "api/fixture.h"
 #include "base/fail.h"
 #include "support/heap.h"
@@ -50,6 +52,17 @@ TEST_F(Memory, RescanningTakesNone) {
     cursor.first();
     cursor.last();
   });
+}
+
+TEST_F(Memory, LargeBuffersServeTheNextTransactionAndAreThenFreed) {
+  const std::string value(10 << 20, 'v');
+  const int64_t idle = heap_bytes() + (5 << 20);
+  db().begin().put(table_, "large", value);
+  const int64_t kept = heap_bytes();
+  EXPECT_GT(kept, idle);
+  db().begin().put(table_, "large", value);
+  EXPECT_LT(heap_bytes(), kept + (5 << 20));
+  while (heap_bytes() > idle) std::this_thread::sleep_for(std::chrono::milliseconds(50));
 }
 
 TEST_F(Memory, ARollbackFreesWhatItUndoes) {

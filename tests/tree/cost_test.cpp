@@ -191,6 +191,15 @@ TEST_F(TreeCost, ScansPrefetchAndShortWalksDoNot) {
   }
 }
 
+TEST_F(TreeCost, ErasingARangeReadsFewOfItsLeaves) {
+  const uint64_t leaves = summary().leaf_pages;
+  pages.counts = {};
+  while (writer().erase_range("", std::nullopt)) pages.commit();
+  EXPECT_LT(pages.counts.reads, leaves / 2);
+  pages.commit();
+  EXPECT_EQ(summary().rows, 0);
+}
+
 TEST_F(TreeCost, ReadsAndPutsWithoutASplitAllocateNothing) {
   const std::array keys{container_key(510), container_key(514), container_key(518), container_key(511)};
   const std::string longer(600, 'x');

@@ -18,7 +18,8 @@ Aside::Aside(Engine& engine, Lane& lane, const Chunker& chunker, uint32_t expect
       lane_(&lane),
       chunker_(chunker),
       expected_pages_(expected_pages),
-      images_(images ? std::move(images) : std::make_shared<ImageQueue>(engine.pager())) {
+      images_(images ? std::move(images)
+                     : std::make_shared<ImageQueue>(engine.pager(), engine.spare_buffers())) {
   // The id tells a backup how old the pages that it leaves out can be.
   const uint64_t start = number_of(engine.pager().ordered());
   chunker_.commit(lane, [&](Chunk& pages) {
@@ -27,6 +28,8 @@ Aside::Aside(Engine& engine, Lane& lane, const Chunker& chunker, uint32_t expect
 }
 
 Aside::~Aside() {
+  engine_.spare_buffers().give_back(std::move(image_.pages));
+  engine_.spare_buffers().give_back(std::move(pending_bodies_));
   if (hidden_id_ == 0) return;
   images_->discard();
   engine_.cleanup().abandon(*lane_, hidden_id_);
@@ -99,6 +102,13 @@ void Aside::log_unfinished_image() {
 }
 
 void Aside::log_body(PageId id, ByteSpan body) {
+  if (pending_bodies_.capacity() == 0 &&
+      expected_pages_ != 0) {  // the trees of a bulk load may be many, and small
+    const size_t bytes = size_t{chunker_.budget_pages()} * lane_->body_bytes();
+    pending_bodies_ = engine_.spare_buffers().take(bytes);
+    pending_bodies_.extend(bytes);
+    pending_bodies_.clear();
+  }
   copy_padded(body, pending_bodies_.extend(lane_->body_bytes()));
   pending_ids_.push_back(id);
   if (pending_ids_.size() >= chunker_.whole_pages_max()) log_pending();

@@ -30,7 +30,8 @@ class BulkLoad {
 
   Engine& engine_;
   Engine::WorkspacePtr workspace_;
-  std::shared_ptr<ImageQueue> images_ = std::make_shared<ImageQueue>(engine_.pager());
+  std::shared_ptr<ImageQueue> images_ =
+      std::make_shared<ImageQueue>(engine_.pager(), engine_.spare_buffers());
   std::map<uint64_t, Tree> trees_;  // by the id of their table
   Tree* current_ = nullptr;
 };

@@ -11,10 +11,14 @@ constexpr uint64_t threaded_bytes_min = 1 << 20;  // less is built too quickly f
 
 }  // namespace
 
+ImageQueue::~ImageQueue() {
+  for (Buffer& pages : emptied_) spares_.give_back(std::move(pages));
+}
+
 Buffer ImageQueue::blank_pages() {
-  if (spare_.empty()) spare_.emplace_back();
-  Buffer pages = std::move(spare_.back());
-  spare_.pop_back();
+  if (emptied_.empty()) emptied_.push_back(spares_.take(grid_.offset_of_block(grid_.group_pages)));
+  Buffer pages = std::move(emptied_.back());
+  emptied_.pop_back();
   pages.clear();
   pages.extend(grid_.offset_of_block(grid_.group_pages));
   return pages;
@@ -67,7 +71,7 @@ void ImageQueue::collect(const Caller& caller) {
       caller.log_body(grid_.first_page(image.group) + index,
                       body_of(image.pages.span().subspan(grid_.offset_of_block(index), grid_.page_bytes)));
     }
-    spare_.push_back(std::move(image.pages));
+    emptied_.push_back(std::move(image.pages));
   }
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "pager/pager.h"
+#include "txn/spare_buffers.h"
 
 namespace wharf::txn {
 
@@ -16,7 +17,9 @@ class ImageQueue {
     std::function<void(PageId, ByteSpan)> log_body;  // for each page that cannot be placed
   };
 
-  explicit ImageQueue(Pager& pager) : pager_(pager), grid_(grid_of(pager.log().region())) {}
+  ImageQueue(Pager& pager, SpareBuffers& spares)
+      : pager_(pager), spares_(spares), grid_(grid_of(pager.log().region())) {}
+  ~ImageQueue();
 
   const Grid& grid() const { return grid_; }
   bool is_open() const { return !has_failed_ && Placer::may_place(pager_.log().region()); }
@@ -32,10 +35,11 @@ class ImageQueue {
   void collect(const Caller& caller);
 
   Pager& pager_;
+  SpareBuffers& spares_;
   Grid grid_;
   bool has_failed_ = false;
   std::vector<NewImage> queued_;
-  std::vector<Buffer> spare_;
+  std::vector<Buffer> emptied_;
   // These are the thread's, while there is one.
   std::unique_ptr<Placer> placer_;
   std::vector<NewImage> sent_;

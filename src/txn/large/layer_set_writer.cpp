@@ -23,6 +23,28 @@ bool is_merged(const TableWrites& table) {
   return table.has_rows_to_commit() && !table.created && !table.erases_all();
 }
 
+// What the table's layer erases first. The two kinds of range may overlap, so the hint gives way.
+const TableWrites::Ranges& ranges_of(const TableWrites& table) {
+  return table.erased.empty() && !table.created ? table.replaced : table.erased;
+}
+
+// Tells of rising keys whether the layer has them in a replaced range.
+class ReplacedKeys {
+ public:
+  explicit ReplacedKeys(const TableWrites& table)
+      : next_(&ranges_of(table) == &table.replaced ? table.replaced.begin() : table.replaced.end()),
+        end_(table.replaced.end()) {}
+
+  bool has(Bytes key) {
+    while (next_ != end_ && tree::compare_keys(*next_->second, key) <= 0) ++next_;
+    return next_ != end_ && tree::compare_keys(next_->first, key) <= 0;
+  }
+
+ private:
+  TableWrites::Ranges::Iterator next_;
+  TableWrites::Ranges::Iterator end_;
+};
+
 }  // namespace
 
 bool LayerSetWriter::build() {
@@ -108,7 +130,9 @@ bool LayerSetWriter::read_base(uint64_t id, const TableWrites& table) {
     }
   }
   path.reset();
+  ReplacedKeys replaced(table);
   for (auto row = table.rows.begin(); row != table.rows.end(); ++row) {
+    if (replaced.has(row->first)) continue;  // a cursor has read its leaf
     ahead.before_key(workspace_.lane(), path ? path->root() : workspace_.view().shape(id).base, row,
                      table.rows.end(), [](const auto& later) -> Bytes { return later.first; });
     if (!(path && path->leaf_ends_after(row->first)) && !seek(row->first)) return false;
@@ -132,22 +156,27 @@ void LayerSetWriter::plan_layer(uint64_t id, const TableWrites& table) {
   LayerEntry& layer = layers_[id] = {.rows = table.loaded, .created = table.created ? 1U : 0U};
   if (table.loaded.root != 0) return;
   const size_t first_sum = sums_.size();
-  for (const auto& [key, write] : table.rows) {
-    if (write.kind == Write::Kind::erase && !table.created) layer.has_tombstones = 1;
-    if (write.kind == Write::Kind::add)
-      sums_.push_back(workspace_.sum(id, key, write.amount, Read::Kind::counter));
-  }
-  plan_tree(layer.rows, [this, &table, first_sum](const AddRow& add) {
+  // The first pass, which plan_tree makes at once, works out the sums.
+  plan_tree(layer.rows, [this, id, &table, &layer, first_sum](const AddRow& add) {
     size_t next_sum = first_sum;
+    ReplacedKeys replaced(table);
     for (const auto& [key, write] : table.rows) {
-      const bool tombstone = write.kind == Write::Kind::erase;
-      if (tombstone && table.created) continue;  // there is nothing under it to hide
-      add(key, write.kind == Write::Kind::add ? sums_[next_sum++].bytes() : write.value, tombstone);
+      if (write.kind == Write::Kind::put) {
+        add(key, write.value, false);
+      } else if (write.kind == Write::Kind::add) {
+        if (next_sum == sums_.size())
+          sums_.push_back(workspace_.sum(id, key, write.amount, Read::Kind::counter));
+        add(key, sums_[next_sum++].bytes(), false);
+      } else if (!table.created && !replaced.has(key)) {  // or there is nothing under it to hide
+        layer.has_tombstones = 1;
+        add(key, {}, true);
+      }
     }
   });
-  if (table.erased.empty()) return;
+  if (ranges_of(table).empty()) return;
+  if (table.erased.empty()) reached("txn.erases_replaced_ranges");
   plan_tree(layer.erased, [&table](const AddRow& add) {
-    for (const auto& [begin, end] : table.erased) add(begin, end.value_or(""), !end);
+    for (const auto& [begin, end] : ranges_of(table)) add(begin, end.value_or(""), !end);
   });
 }
 
