@@ -172,6 +172,41 @@ TEST_F(Copies, MissNoPageThatTheStandbyChangesByConfirmingItsTailMeanwhile) {
   expect_same_rows();
 }
 
+TEST_F(Copies, BringEveryPageOnceTheStandbysTailCannotBeTakenBack) {
+  const std::string mark = "a row on a page that will be damaged";
+  fill("frail", mark, 1);
+  copy_the_rest();
+  leave_landmark();
+  standby_->join_quorum(primary_->database_id());
+  standby_->begin_epoch(2);
+  standby_->allow_writes(true);
+  {
+    Database database =
+        Database::open(standby_.path(), {.timeout = std::chrono::seconds(1), .local_reads = true});
+    const auto write = [](Transaction& writes) {
+      for (const char* table : {"frail", "rows"})
+        writes.put(writes.create_table(table), "new", "never confirmed");
+    };
+    EXPECT_THROW(database.update(write), Error);
+  }
+  standby_.stop();
+  spoil_text_in(standby_.path(), mark);
+  fill("more", "second");
+  primary_.start();
+  standby_.start();
+  EXPECT_THAT(refusal_of([&] { copy_the_rest(); }), HasSubstr("takes a fresh copy"));
+  EXPECT_THAT(primary_.log, HasSubstr("the pages that have changed"));
+
+  standby_.start();
+  EXPECT_EQ(standby_->last(), Point());
+  Database reader =
+      Database::open(standby_.path(), {.timeout = std::chrono::seconds(1), .local_reads = true});
+  EXPECT_THROW((void)reader.snapshot(), Error);
+  copy_the_rest();
+  EXPECT_THAT(primary_.log, HasSubstr("every page"));
+  expect_same_rows();
+}
+
 TEST_F(Copies, LeaveNoErasedRowThatTheStandbysOwnCompactionCannotRemove) {
   const std::string secret = "a secret that is to be erased";
   fill("secrets", secret, 40);

@@ -14,6 +14,12 @@ std::string file_text(const std::string& path) {
   return {std::istreambuf_iterator<char>(file), {}};
 }
 
+void spoil_text_in(const std::string& path, const std::string& text) {
+  std::string bytes = file_text(path);
+  for (size_t at = 0; (at = bytes.find(text)) != std::string::npos;) bytes[at] ^= 1;
+  std::fstream(path) << bytes;
+}
+
 void execute_into(const std::string& log, const Words& words) {
   const int file = open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600);
   if (file < 0 || dup2(file, STDOUT_FILENO) < 0 || dup2(file, STDERR_FILENO) < 0)

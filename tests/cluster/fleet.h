@@ -15,6 +15,7 @@ struct Finished {
 };
 
 std::string file_text(const std::string& path);
+void spoil_text_in(const std::string& path, const std::string& text);  // wherever it occurs
 void execute_into(const std::string& log, const Words& words);
 Finished run(const Words& words);
 

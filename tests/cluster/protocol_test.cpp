@@ -93,6 +93,13 @@ TEST(Links, OneToAMachineThatWasReplacedMakesNoMoreRoundTrips) {
   EXPECT_EQ(exchange_pulses(5s, 5), 5s);
 }
 
+TEST_F(Protocol, AVoterWhoseEngineLosesItsHistoryIsNoLongerSure) {
+  commit_without_c_and_lose_a();
+  b.engine = {};
+  EXPECT_FALSE(elects());
+  EXPECT_THAT(b.notes, HasSubstr("the database needs a fresh copy"));
+}
+
 TEST_F(Protocol, ACommitCostsOneRoundTripAndOneSyncAndAFreshReadOneOrTwoTrips) {
   world.conditions = {.network_delay = 2ms, .sync_delay = 4ms};
   for (int round = 0; round < 200; ++round) {

@@ -2,7 +2,6 @@
 // these wait for outcomes and never assume who leads.
 #include <sys/ptrace.h>
 
-#include <fstream>
 #include <future>
 #include <mutex>
 #include <thread>
@@ -307,9 +306,7 @@ TEST_F(Quorum, AFormerPrimaryTakesAFreshCopyIfItMustTakeBackACommitOnADamagedPag
                 testing::Throws<Error>(testing::Property(&Error::code, Errc::outcome_unknown)));
     clients_.erase(&former);
   }
-  std::string bytes = file_text(former.path());
-  for (size_t at = 0; (at = bytes.find(mark)) != std::string::npos;) bytes[at] = '?';
-  std::fstream(former.path()) << bytes;
+  spoil_text_in(former.path(), mark);
   await_progress();
 
   former.start();
