@@ -6,6 +6,8 @@ namespace wharf {
 namespace {
 
 constexpr platform::FileTime tending_interval = 100 * platform::millisecond;
+constexpr platform::Nanos pause_min = 100 * platform::microsecond;
+constexpr uint64_t busy_streak = 64;  // commits in a row
 
 }  // namespace
 
@@ -15,7 +17,14 @@ FileChecks::FileChecks(const Region& region, const FileSet& files) : region_(reg
     region_->marks.has_guest.store(1);
 }
 
-// A commit that is alone has time to look at the names, and is then refused outright.
+bool FileChecks::is_busy() {
+  const uint64_t pause = platform::now() - region_->flush.traffic.ended_at.get();
+  streak_.set(pause < pause_min ? streak_.get() + 1 : 0);
+  return streak_.get() > busy_streak;
+}
+
+// A commit that is alone has time to look at the names, and is then refused outright. A handle that commits without a
+// pause leaves that to its flushes, as commits with company do.
 //
 // The first commit of each period, in any process, looks at the rights too, so that after a quiet spell the log is narrowed
 // before it gets rows. That commit also keeps the main file's time fresh, since commits do not write to it. Setting the time
@@ -25,7 +34,7 @@ void FileChecks::before_ordering() {
   const uint64_t last = region_->marks.tended_in.load();
   if (last != period || region_->marks.has_guest.load() != 0 || region_->marks.files_in_doubt.load() != 0) {
     check_rights(files_.check_names());
-  } else if (region_->log.head.key() <= region_->flush.durable.load()) {
+  } else if (region_->log.head.key() <= region_->flush.durable.load() && !is_busy()) {
     files_.check_names();
   }
   if (last != period && region_->marks.tended_in.compare_exchange(last, period))

@@ -19,11 +19,13 @@ class FileChecks {
   void after_flush() const;
 
  private:
+  bool is_busy();  // ask once for each commit that is alone
   uint64_t digest_of_rights(const FileSet::Statuses& statuses) const;
   void check_rights(const FileSet::Statuses& statuses);
 
   const Region& region_;
   const FileSet& files_;
+  Counter streak_{};       // of lone commits that came just after a flush
   Counter rights_seen_{};  // their digest, when the log was last found to follow the main file
 };
 

@@ -4,6 +4,7 @@
 // ahead. Only a recovery reads it, and refuses a log that ends sooner: one that was cut short, or is an older copy.
 #pragma once
 
+#include "platform/start_writer.h"
 #include "shared/region.h"
 
 namespace wharf {
@@ -14,6 +15,6 @@ struct Witness {
 };
 
 // For a flusher, between its sync of the log up to `end` and its raising of `durable`. The Witness starts the file.
-void write_witness(const Region& region, const platform::File& note, LogPosition end);
+void write_witness(const Region& region, platform::StartWriter& note, LogPosition end);
 
 }  // namespace wharf

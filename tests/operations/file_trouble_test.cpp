@@ -116,6 +116,19 @@ TEST_F(Files, RenamedWhileInUseItKeepsEveryCommitAndNoSecondHistoryStarts) {
   EXPECT_EQ(std::distance(fs::directory_iterator(dir_.path()), {}), 2);
 }
 
+TEST_F(Files, AWriterThatNeverPausesHasNoCommitConfirmedOnceTheLogIsDeleted) {
+  Database database = Database::open(path_);
+  const Table table = database.table("busy");
+  int round = 0;
+  const auto commit = [&] {
+    database.update([&](Transaction& change) { change.put(table, "k", key_of(++round)); });
+  };
+  while (round < 300) commit();
+  fs::remove(path_ + "-commits");
+  EXPECT_TRUE(caught(commit, Errc::outcome_unknown, Errc::incompatible));
+  EXPECT_THAT(commit, FailsWith(Errc::incompatible, "deleted"));
+}
+
 TEST_F(Files, ItsDirectoryMayBeRenamedWhileInUse) {
   fs::create_directory(file("before"));
   const Database database = open(file("before/db"));

@@ -227,7 +227,7 @@ std::optional<std::vector<uint64_t>> calls_for_a_commit(const std::string& path,
     const auto body = [&](Transaction& change) {
       change.put(table, "n", counter(counter_in(change, table, "n") + 1));
     };
-    database.update(body);
+    for (int round = 0; round < 100; ++round) database.update(body);
     instrumented::on_step([&](std::string_view step) {
       if (queues && step == "flush.before_write" && gettid() != getpid()) sleep_forever();
     });
@@ -255,16 +255,19 @@ TEST_F(HostProgram, ACommitThatSharesAFlushMakesNoSystemCallAndALoneOneFew) {
   const auto shared = calls_for_a_commit(dir_.file("shared"), true);
   if (!shared) GTEST_SKIP() << "tracing is not permitted here";
   EXPECT_THAT(*shared, testing::IsEmpty());
-  const std::vector<uint64_t> lone = {
-      SYS_statx,     SYS_statx,                     // the files' names, before it is ordered
-      SYS_prlimit64, SYS_statx,     SYS_pwrite64,   // the log, with a write's guards
-      SYS_prlimit64, SYS_statx,     SYS_pwrite64,   // its twin
-      SYS_statx,     SYS_pread64,   SYS_pread64,    // the log is whole
-      SYS_pread64,   SYS_pread64,   SYS_statx,      // the main file is still the session's own
-      SYS_fgetxattr, SYS_fgetxattr,                 // their access lists
-      SYS_fcntl,     SYS_fdatasync,                 // the sync
-      SYS_prlimit64, SYS_statx,     SYS_pwrite64};  // the note
-  EXPECT_EQ(calls_for_a_commit(dir_.file("lone"), false), lone);
+  const std::vector<std::vector<uint64_t>> stages = {
+      {SYS_prlimit64, SYS_lseek, SYS_pwrite64},  // the log, with a write's guards
+      {SYS_prlimit64, SYS_lseek, SYS_pwrite64},  // its twin
+      {SYS_statx, SYS_pread64, SYS_pread64},     // the log is whole
+      {SYS_pread64, SYS_pread64, SYS_statx},     // the main file is still the session's own
+      {SYS_fgetxattr, SYS_fgetxattr},            // their access lists
+      {SYS_rt_sigaction, SYS_rt_sigprocmask},    // the note can be stored through its mapping
+      {SYS_fcntl, SYS_fdatasync}};
+  std::vector<uint64_t> flush;
+  for (const auto& stage : stages) flush.insert(flush.end(), stage.begin(), stage.end());
+  std::vector<uint64_t> after_a_pause = flush;  // which the tracing may make
+  after_a_pause.insert(after_a_pause.begin(), {SYS_statx, SYS_statx});
+  EXPECT_THAT(calls_for_a_commit(dir_.file("lone"), false).value(), testing::AnyOf(flush, after_a_pause));
 }
 #endif
 

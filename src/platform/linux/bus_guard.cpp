@@ -24,6 +24,7 @@ struct Range {
   std::atomic<bool> taken = true;
   std::atomic<char*> begin = nullptr;  // set last, and cleared first
   std::atomic<size_t> size = 0;
+  std::atomic<int> protection = PROT_READ;
   std::atomic<uint32_t> replaced_pages = 0;  // one by one
   std::atomic<uint64_t> mapped_in = 0;       // a child does not inherit the mappings
   Range* next = nullptr;
@@ -46,12 +47,12 @@ Range* range_around(const void* address) {
 
 // It asks the kernel directly. An allocator's or a sanitizer's own mmap() may be unsafe in a signal handler,
 // or take this for a store that races with other threads.
-bool map_zeros(char* begin, size_t size) {
+bool map_zeros(char* begin, size_t size, int protection) {
   const int saved_errno = errno;
   constexpr int flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE;
   const bool mapped = pins_new_mappings()
-                          ? map_unpinned(begin, size, PROT_READ, flags, -1) != MAP_FAILED
-                          : syscall(SYS_mmap, begin, size, PROT_READ, flags | MAP_FIXED, -1, 0L) != -1;
+                          ? map_unpinned(begin, size, protection, flags, -1) != MAP_FAILED
+                          : syscall(SYS_mmap, begin, size, protection, flags | MAP_FIXED, -1, 0L) != -1;
   errno = saved_errno;
   return mapped;
 }
@@ -60,9 +61,10 @@ bool replace_with_zeros(char* address) {
   Range* range = range_around(address);
   if (range == nullptr) return false;
   if (range->replaced_pages++ < replaced_pages_max &&
-      map_zeros(address - reinterpret_cast<uintptr_t>(address) % system_page_bytes, system_page_bytes))
+      map_zeros(address - reinterpret_cast<uintptr_t>(address) % system_page_bytes, system_page_bytes,
+                range->protection))
     return true;
-  return map_zeros(range->begin, range->size);
+  return map_zeros(range->begin, range->size, range->protection);
 }
 
 // Does what the kernel would have done with the earlier action. A fault cannot be ignored.
@@ -107,14 +109,25 @@ void install() {
 
 }  // namespace
 
-void guard_range(void* begin, size_t size) {
+void guard_range(void* begin, size_t size, Access access) {
   static pthread_once_t installed = PTHREAD_ONCE_INIT;
   pthread_once(&installed, install);
   Range& range = take_range();
   range.size = size;
+  range.protection = access == Access::read ? PROT_READ : PROT_READ | PROT_WRITE;
   range.replaced_pages = 0;
   range.mapped_in = fork_count();
   range.begin = static_cast<char*>(begin);
+}
+
+bool has_failed(const void* begin) {
+  const Range* range = range_around(begin);
+  return range == nullptr || range->replaced_pages != 0;
+}
+
+bool is_guard_in_place() {
+  struct sigaction action {};
+  return sigaction(SIGBUS, nullptr, &action) == 0 && action.sa_sigaction == on_bus_error;
 }
 
 void unguard_range(const void* begin) {

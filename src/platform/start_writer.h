@@ -1,0 +1,31 @@
+// Rewrites the first 16 bytes of one file, again and again.
+//
+// On a core that has just woken, a write call with its guards takes about 6 microseconds. So after some dozens of
+// writes, this stores to a mapping instead. A store that fails raises SIGBUS, and is then repeated as a write call.
+#pragma once
+
+#include "platform/file.h"
+
+namespace wharf::platform {
+
+// For one thread at a time.
+class StartWriter {
+ public:
+  static constexpr size_t start_bytes = 16;
+  static constexpr uint32_t calls_before_mapping = 64;
+
+  explicit StartWriter(const File& file) : file_(file) {}
+
+  // Makes the system calls that let the next `write` do without any. None of the program's own code may run in between.
+  void prepare() noexcept;
+  // As File::write.
+  void write(std::span<const char, start_bytes> bytes);
+
+ private:
+  const File& file_;
+  Mapping mapping_;
+  uint64_t calls_ = 0;
+  bool is_prepared_ = false;
+};
+
+}  // namespace wharf::platform
