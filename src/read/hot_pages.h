@@ -4,6 +4,8 @@
 // the one before. A copy takes one wait. Committers leave them once they are ordered, and need no lock: a copy
 // that was torn, by a race or a death, fails its checksum, and one that is late is still the page as of its stamp.
 // Nothing depends on a copy being there.
+//
+// A session starts with room for about 480. With many handles on a large file, all move to a *wide area* of up to 32 MiB.
 #pragma once
 
 #include "base/page_image.h"
@@ -15,14 +17,17 @@ class HotPages {
  public:
   explicit HotPages(const Region& region);
 
+  // Readies as much of the wide area as the session's handles and a main file of that size deserve. It takes milliseconds.
+  static void widen(const Region& region, uint64_t file_bytes);
+
   // Whether there seems to be a copy with a stamp in [since, at), from which the log can go on.
-  bool has(PageId id, LogPosition since, LogPosition at) const;
+  bool has(PageId id, LogPosition since, LogPosition at);
   // Nullopt, with anything in `page`, unless that was so and the copy is intact.
   std::optional<Lineage> copy(PageId id, LogPosition since, LogPosition at, MutableBytes page) const;
 
   // `page` is the result of an ordered commit, and was last changed at `previous`. It displaces another only if
   // that has not changed since then, so the pages that change most often stay.
-  void offer(ByteSpan page, const Lineage& lineage, LogPosition previous) const;
+  void offer(ByteSpan page, const Lineage& lineage, LogPosition previous);
 
  private:
   // The start of each place. The page follows, a cache line on.
@@ -39,6 +44,7 @@ class HotPages {
   };
 
   char* place_of(PageId id) const { return area_.data() + id % place_count_ * place_bytes_; }
+  void follow_widening() noexcept;
   Label label_of(PageId id) const;
   uint64_t seed_for(ByteSpan page) const { return header_of(page).checksum ^ region_.header().salt; }
 
@@ -46,6 +52,7 @@ class HotPages {
   MutableBytes area_;
   size_t place_bytes_;
   uint32_t place_count_;
+  uint64_t wide_steps_seen_ = HotPageState::wide_steps_min - 1;
 };
 
 }  // namespace wharf

@@ -75,6 +75,22 @@ TEST_F(HotPagesTest, ATornCopyIsIgnoredAndALateOneIsBroughtUpToDate) {
   EXPECT_EQ(count_seen_by_a_new_lane(), 15);
 }
 
+TEST_F(HotPagesTest, OnlyManyLanesOnALargeFileMoveTheirCopiesToTheWideArea) {
+  const auto is_in_wide_area = [&](uint64_t file_bytes) {
+    HotPages::widen(region_, file_bytes);
+    const char before = *shared_body();
+    count_in_turns(2);
+    EXPECT_TRUE(is_shared());
+    return *shared_body() == before;
+  };
+  constexpr uint64_t small = 100 << 20, large = 200 << 20;
+  EXPECT_FALSE(is_in_wide_area(large));
+  for (int lane = 0; lane < 8; ++lane) EXPECT_EQ(count_seen_by_a_new_lane(), 2);
+  EXPECT_FALSE(is_in_wide_area(small));
+  EXPECT_TRUE(is_in_wide_area(large));
+  EXPECT_EQ(count_seen_by_a_new_lane(), 6);
+}
+
 TEST_F(HotPagesTest, ASnapshotDoesNotSeeANewerCopy) {
   count_in_turns(4);
   const Pager::LanePtr old = pager_.lane();
