@@ -12,7 +12,7 @@ bool Path::seek(std::string_view key) {
       return place.exact;
     }
   }
-  if (depth_ == 0 || !leaf_ends_after(key) || leaf_begins_after(key)) {
+  if (!is_at_leaf_of(key)) {
     ++descents_;
     hold_root();
     uint32_t depth = 0;

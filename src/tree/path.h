@@ -28,6 +28,9 @@ class Path {
   // Lets go of every node. Needed after the tree's shape has changed.
   void clear();
 
+  bool is_at_leaf_of(std::string_view key) const {
+    return depth_ != 0 && leaf_ends_after(key) && !leaf_begins_after(key);
+  }
   PageId root() const { return root_; }
   uint32_t depth() const { return depth_; }
   Step& operator[](uint32_t depth) { return steps_[depth]; }

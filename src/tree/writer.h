@@ -55,6 +55,7 @@ class Writer {
   // Then ranges on either side can be erased as one. It says no at the end of a leaf.
   bool has_no_row_between(std::string_view begin, std::string_view end);
 
+  bool is_at_leaf_of(std::string_view key) const { return path_.is_at_leaf_of(key); }
   uint32_t descents() const { return path_.descents(); }  // about how many leaves it has visited
 
  private:

@@ -17,11 +17,16 @@ bool looks_small(const View& view, const WriteSet& writes, uint32_t commit_pages
 // Whether they can be validated and applied in microseconds.
 bool is_quick(const WriteSet& writes, const ReadSet& reads);
 
+class Bookmarks;
+
 // How the writes are cut into the draft's parts, and which names those may have.
 struct Parts {
   uint64_t rows = 8;
   uint64_t first = 0;
   uint64_t end = UINT64_MAX;
+  Bookmarks* bookmarks = nullptr;  // only for writes that erase no range, and create or drop no table
+
+  uint64_t next_name() { return first < end ? first++ : UINT64_MAX; }
 };
 
 // Throws EditorFull if the writes do not fit. They may create or drop tables only if no layer set is
@@ -29,8 +34,8 @@ struct Parts {
 uint64_t apply(PageEditor& pages, Catalog& catalog, const WriteSet& writes, Parts parts);
 
 // Adds one to the count of commits, if there is one and the writes leave it alone. `apply` does so itself. It must come
-// before other edits.
-void count_commit(PageEditor& pages, Catalog& catalog, const WriteSet& writes);
+// before other edits. Returns the table that it changed, or 0.
+uint64_t count_commit(PageEditor& pages, Catalog& catalog, const WriteSet& writes);
 uint64_t counted_table(PageReader& pages, Catalog& catalog, const WriteSet& writes);  // where it would, or 0
 
 // A commit that is built again keeps the parts that nobody has disturbed, so a table with many rows makes several.

@@ -3,9 +3,11 @@
 #include <bit>
 
 #include "base/hooks.h"
+#include "base/scope_exit.h"
 #include "commit/commit_loop.h"
 #include "history/epoch_opener.h"
 #include "history/tokens.h"
+#include "txn/bookmarks.h"
 #include "txn/update.h"
 
 namespace wharf::txn {
@@ -109,6 +111,7 @@ class Batch final : public PendingCommit {
   }
 
   void build_members(Draft& draft) {
+    const ScopeExit let_go([&]() noexcept { bookmarks_.clear(); });
     // Only a member that comes before any write needs the epoch of what was seen.
     seen_ = {0, committer().seen_commit()};
     for (building_ = 0; building_ < size_; ++building_) {
@@ -123,8 +126,9 @@ class Batch final : public PendingCommit {
       const WriteSet& writes = workspace_.writes_of(building_);
       if (engine_.claims().has_elder(writes, rank_, is_fresh, claims_seen_[building_]))
         return cut_before(building_);
-      add_small_commit(workspace_, workspace_.view().catalog, writes, events_[building_],
-                       {.first = first_part(), .end = first_part() + parts_per_member});
+      add_small_commit(
+          workspace_, workspace_.view().catalog, writes, events_[building_],
+          {.first = first_part(), .end = first_part() + parts_per_member, .bookmarks = &bookmarks_});
       // The catalogue is as of the draft's start.
       if (draft.edited(tree::root_page) != nullptr) return cut_before(building_ + 1, 0);
     }
@@ -212,6 +216,7 @@ class Batch final : public PendingCommit {
   std::array<SmallEvents, members_max> events_;
   std::array<uint64_t, members_max> claims_seen_{};
   std::vector<PageId> leaves_;
+  Bookmarks bookmarks_;
 };
 
 }  // namespace
