@@ -256,8 +256,8 @@ TEST_F(HostProgram, ACommitThatSharesAFlushMakesNoSystemCallAndALoneOneFew) {
   if (!shared) GTEST_SKIP() << "tracing is not permitted here";
   EXPECT_THAT(*shared, testing::IsEmpty());
   const std::vector<std::vector<uint64_t>> stages = {
-      {SYS_prlimit64, SYS_lseek, SYS_pwrite64},  // the log, with a write's guards
-      {SYS_prlimit64, SYS_lseek, SYS_pwrite64},  // its twin
+      {SYS_prlimit64, SYS_statx, SYS_pwrite64},  // the log, with a write's guards
+      {SYS_prlimit64, SYS_statx, SYS_pwrite64},  // its twin
       {SYS_statx, SYS_pread64, SYS_pread64},     // the log is whole
       {SYS_pread64, SYS_pread64, SYS_statx},     // the main file is still the session's own
       {SYS_fgetxattr, SYS_fgetxattr},            // their access lists
