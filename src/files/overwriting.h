@@ -4,7 +4,7 @@
 // session's id and tag, and it holds the newest root. Otherwise no later open would follow the session's log, so no commit may
 // be confirmed, and a checkpoint would ruin the file that was put there.
 //
-// Each flush looks after its write, before any commit is confirmed. So does each writer of the main file, just before its write. Whoever
+// Each flush looks just before any commit is confirmed. So does each writer of the main file, just before its write. Whoever
 // notices says so in the shared state, for every handle and for the rest of the session. A writer that is paused between its look
 // and its write can still harm the copy, since a write cannot be called back.
 #pragma once
