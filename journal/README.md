@@ -63,6 +63,7 @@ then, so go by [the manual](../README.md#documents) for how Wharf works today. [
 | entry | about |
 |---|---|
 | [tail](tail.md) | Where the slowest commits spend their time |
+| [narrow-window](narrow-window.md) | Why a session's log starts short |
 | [stalls](stalls.md) | Background work that stalls commits |
 | [awake-cores](awake-cores.md) | The cost of waking a halted core |
 | [busy-cores](busy-cores.md) | Waiting when every core is busy |
