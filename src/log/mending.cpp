@@ -64,8 +64,12 @@ class CopyMender {
 // The first copy is made whole before the twin is touched, and the twin is durable before the first is written again.
 // The first step syncs even if it writes nothing, since a killed process may have left the first copy on its way to the disk.
 bool mend_log(const Log& log, const Replay& replay) {
-  if (replay.tail.empty() && replay.with_one_copy.empty() && replay.unread.empty()) return true;
+  const bool copies_agree = replay.with_one_copy.empty() && replay.unread.empty();
+  if (replay.tail.empty() && copies_agree) return true;
   const Stored first = CopyMender(log, 0).with_faults(replay).store();
+  // A note is as good a proof of a flush as a later record. That sync has covered the case that the files are fresh copies.
+  if (copies_agree && first.at_first_try && replay.end <= replay.noted)
+    return reached("recovery.tail_was_noted"), true;
   const Stored twin = CopyMender(log, 1).with_faults(replay).with_tail(replay).store();
   const Stored tail = CopyMender(log, 0).with_tail(replay).store();
   if (twin.error && tail.error) throw Error(*tail.error);

@@ -5,7 +5,7 @@
 
 namespace wharf {
 
-// Writes each bad copy from the good one, and both copies of the tail. It syncs one copy before it writes the other, so
+// Writes each bad copy from the good one, and both copies of a tail that no note covers. It syncs one copy before it writes the other, so
 // that a power cut never finds both in flight. False if only one copy may have been stored, and throws if the tail has none.
 [[nodiscard]] bool mend_log(const Log& log, const Replay& replay);
 

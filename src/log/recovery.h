@@ -24,6 +24,7 @@ struct Replay {
   LogPosition end{};
   CommitNumber commit = 0;              // as the last record has it, if there is one
   LogPosition proven{};                 // to have been durable, by later records
+  LogPosition noted{};                  // likewise, by the notes
   bool ends_with_file = false;          // see LogScanner
   std::vector<SegmentHeader> followed;  // from the horizon's segment to the end's
   std::deque<Record> tail;              // the records that no later one proves durable

@@ -20,5 +20,16 @@ TEST(OldFailure, OfTheMainFileOrTheLogDoesNotFailARecovery) {
   }
 }
 
+TEST(OldFailure, IsRuledOutByANoteOfTheLastFlushSoARecoverySyncsEachFileOnce) {
+  const TempDir dir;
+  crash_after(dir.file(), {}, [&](Database& database) { put_rows(database, "t", {{"key", "value"}}); });
+  EXPECT_TRUE(Child([&] {
+                std::atomic<int> syncs = 0;
+                calls.on_sync = [&, own = gettid()](int) { syncs += gettid() == own ? 1 : 0; };
+                const Database database = Database::open(dir.file());
+                EXPECT_EQ(syncs, 2);
+              }).succeeds());
+}
+
 }  // namespace
 }  // namespace wharf::test
