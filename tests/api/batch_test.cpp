@@ -146,6 +146,27 @@ TEST_F(Batches, AChildThatABodyForksGetsAnErrorAndLeavesTheParentsBatchAlone) {
 }
 
 // Each transaction notes the count that it found, so none may be found twice.
+TEST_F(Batches, MembersWithOneRowAndWithSeveralShareLeavesAsThoseSplitAndMerge) {
+  Rows expected;
+  const auto for_each_write = [](size_t member, const auto& write) {
+    std::mt19937 random(member);
+    for (uint32_t left = random() % 4 == 0 ? 5 : 1; left > 0; --left) {
+      const std::string key = key_of(member / 10 + random() % 8);
+      write(key, patterned(random() % 3 * 150, member));  // an empty one stands for an erase
+    }
+  };
+  many(2000, [&](Transaction& transaction, size_t member) {
+    for_each_write(member, [&](Bytes key, Bytes value) {
+      value.empty() ? transaction.erase(table_, key) : transaction.put(table_, key, value);
+    });
+  });
+  for (size_t member = 0; member < 2000; ++member)
+    for_each_write(member, [&](const std::string& key, Bytes value) {
+      value.empty() ? void(expected.erase(key)) : void(expected[key] = value);
+    });
+  EXPECT_TRUE(rows() == expected);
+}
+
 TEST_F(Batches, RivalsLoseNoUpdateOfHotKeys) {
   load(numbered_rows(2000, 100));
   const Table seen = db().table("seen");

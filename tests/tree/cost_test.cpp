@@ -72,6 +72,21 @@ TEST(TreeFill, NearlyAscendingKeysFillTheirLeaves) {
   }
 }
 
+TEST(TreeFill, SoDoShortRunsOfKeysThatComeLate) {
+  for (const size_t value_bytes : {8, 120}) {
+    for (const uint64_t run_rows : {5, 10}) {
+      for (const uint64_t disorder_runs : {3, 8}) {
+        const auto key_of = [&](uint64_t row) {
+          const uint64_t run = row / run_rows;
+          return number_key(run * 1000 + Random(run).below(disorder_runs * 1000)) + number_key(row);
+        };
+        EXPECT_GT(fill_after(value_bytes, key_of), 0.9)
+            << value_bytes << " " << run_rows << " " << disorder_runs;
+      }
+    }
+  }
+}
+
 template <class KeyOf>
 uint64_t bytes_changed_by_a_put(const KeyOf& key_of) {
   OneTable table;
