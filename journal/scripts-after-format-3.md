@@ -33,6 +33,8 @@ which 0.2.4 refuses. The test had cleared the bit by its `chmod`, and now keeps 
 | `python-body-exception-outruns-its-read` | Its failing commit is the one that outgrows the first 16 KiB of zeros, so it fails before it is ordered | It is right with six more commits first. `test_a_bodys_exception_does_not_outrun_what_it_read` |
 | `aged-reads-beyond-memory`, `bad-block-loses-many-rows` | They ran out of time on a busy machine | So did 0.2.4 beside them |
 | `does-not-build-with-linux-5-15-headers` | On 0.5.0 it compiled a file of the command without that folder on its include path | That file no longer needs the kernel's headers, and the script is right again |
+| `way-back-loses-key-order` | Since 0.6 it does not find the page from which it takes an option: `docs/upgrading.md` is now in `docs/guide` | It is right with a link at the old path. `tools/cli/test.sh` tests that option, `--as-stored` |
+| `short-timeout-is-passed-in-the-turn` | It allows two slow calls in 20 s, which needs a quiet machine | At a load of 65 to 90, a build of 0.6 at `-O1` failed 5 of 5 runs, and 0.5.0 none of 5. Side by side and both at `-O2`, they failed 2 of 3 and 1 of 3 |
 | `load-key-orders` | It loads `mdb_dump -a` alone, which is now refused on purpose | `command.orders`, with `--named-only` |
 
 ## Scripts that pass, but had lost their aim
