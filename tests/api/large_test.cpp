@@ -76,6 +76,22 @@ TEST_F(Large, KilledAfterPublishingItIsFinishedInFewCommitsIfTheyAreSlow) {
   EXPECT_EQ(rows(), after());
 }
 
+TEST_F(Large, KilledAfterPublishingItIsFinishedInTheBackgroundOnceItHasSlowedACommit) {
+  stopped_at("txn.published", [&] { commit_change(); })->kill();
+  // The commit's own share of time ends with its first chunk.
+  instrumented::on_step([committer = std::this_thread::get_id()](std::string_view step) {
+    if (step == "txn.drained_chunk" && std::this_thread::get_id() == committer)
+      std::this_thread::sleep_for(std::chrono::milliseconds(110));
+  });
+  db().update([&](Transaction& transaction) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(110));
+    transaction.put(table_, key_of(1999), after()[key_of(1999)]);
+  });
+  instrumented::on_step([](std::string_view /*step*/) {});
+  EXPECT_TRUE(eventually([&] { return hidden_trees() == 0; }));
+  EXPECT_EQ(rows(), after());
+}
+
 TEST_F(Large, PausedWhileDrainingItWakesAndDoesNoHarm) {
   const auto child = stopped_at("txn.drained_chunk", [&] { commit_change(); });
   Rows expected = after();

@@ -170,6 +170,26 @@ bool Cleanup::free_garbage(Lane& lane, const Deadline& call) {
   return freed;
 }
 
+Cleanup::Drained Cleanup::drain_alone(Lane& lane, Chunker& chunker, const Deadline& deadline) {
+  Drained drained = Drained::nothing;
+  Drain drain(&beats_, false);
+  for (uint64_t beat = beats_.get(); drain.chunk(lane, chunker); drained = Drained::some) {
+    if (beats_.get() != ++beat) return Drained::some;
+    if (deadline.passed()) return Drained::until_deadline;
+  }
+  return drained;
+}
+
+// A close waits for one call of this. After an error it rests until another commit is slowed.
+std::optional<platform::Nanos> Cleanup::drain_in_background() {
+  if (!drainer_has_work_.compare_exchange(1, 0)) return std::nullopt;
+  const Deadline slice(help_time_max);
+  Chunker chunker(pager_, slice, help_time_max);
+  if (drain_alone(*pager_.lane(), chunker, slice) != Drained::until_deadline) return std::nullopt;
+  drainer_has_work_.store(1);
+  return 0;
+}
+
 void Cleanup::help(Lane& lane, const Deadline& call, platform::Nanos transaction_began_at) {
   const platform::Nanos now = platform::now();
   const auto look_at = static_cast<platform::Nanos>(next_look_at_.get());
@@ -185,11 +205,13 @@ void Cleanup::help(Lane& lane, const Deadline& call, platform::Nanos transaction
     pager_.errors().attempt("cleanup.finish", [&] {
       Chunker chunker(pager_, call, help_patience);
       const Deadline share(std::min({now - transaction_began_at, help_time_max, call.left() / 2}));
-      Drain drain(&beats_, false);
-      for (uint64_t beat = beats_.get(); drain.chunk(lane, chunker);) {
-        worked = true;
-        if (share.passed() || beats_.get() != ++beat) break;
+      const Drained drained = drain_alone(lane, chunker, share);
+      if (drained == Drained::until_deadline &&
+          (now - transaction_began_at > help_time_max || sometimes("txn.drains_in_background"))) {
+        drainer_has_work_.store(1);
+        std::ignore = drainer_.try_nudge();  // with no thread, later commits go on helping
       }
+      worked = drained != Drained::nothing;
       if (worked) return;
       std::vector<uint64_t> garbage = find_garbage(lane);
       worked = !garbage.empty();

@@ -31,7 +31,8 @@ class Cleanup {
   // Frees garbage within the call's time. Returns whether it freed any, and gives no Error.
   bool free_garbage(Lane& lane, const Deadline& call);
   // Does a chunk, if there is work that nobody else is getting on with. As a rule it reads only a clock.
-  // That work may be what slowed the caller's transaction, so it goes on for up to as long again.
+  // That work may be what slowed the caller's transaction, so it goes on for up to as long again. If that is longer than a commit
+  // should help, a thread drains the rest.
   void help(Lane& lane, const Deadline& call, platform::Nanos transaction_began_at);
 
   // Gives up a hidden tree of this handle's, which nobody else would free while it lives. With no memory to
@@ -46,12 +47,17 @@ class Cleanup {
   }
 
  private:
+  enum class Drained { nothing, some, until_deadline };
+
+  // It stops early if another does a chunk.
+  Drained drain_alone(Lane& lane, Chunker& chunker, const Deadline& deadline);
   std::vector<uint64_t> find_garbage(Lane& lane);
   void free_chunk(Lane& lane, Chunker& chunker, std::vector<uint64_t>& garbage);
   std::set<uint64_t> abandoned();
   void forget_earlier_tenures();
   bool disown_abandoned(Lane& lane);
   std::optional<platform::Nanos> retry_disowning();
+  std::optional<platform::Nanos> drain_in_background();
 
   Pager& pager_;
   platform::Counter& beats_;
@@ -61,6 +67,8 @@ class Cleanup {
   std::set<uint64_t> abandoned_;  // and not known to be garbage yet; under mutex_
   WriteGate::Tenure abandoned_in_ = 0;
   Worker disowner_{pager_.errors(), "cleanup.abandon", [this] { return retry_disowning(); }};
+  platform::Atomic<uint32_t> drainer_has_work_{};
+  Worker drainer_{pager_.errors(), "cleanup.finish", [this] { return drain_in_background(); }};
 };
 
 }  // namespace wharf::txn
