@@ -157,6 +157,7 @@ Descriptor Files::open_stand_in() const {
 }
 
 int Files::descriptor(std::optional<int64_t> commit_time_ns) {
+  if ((flags_ & MDB_NOLOCK) == 0) return data_.number();
   if (stand_in_) return stand_in_.number();
   if (!gives_data_) stand_in_ = open_stand_in();
   gives_data_ = !stand_in_;
@@ -172,6 +173,7 @@ int Files::descriptor(std::optional<int64_t> commit_time_ns) {
 // The commit has succeeded, so nothing here is an error.
 void Files::show_commit() const {
   futimens(data_.number(), nullptr);
+  if ((flags_ & MDB_NOLOCK) == 0) return;
   // By name, since closing any descriptor of a file drops all the locks that the process has on it.
   utimensat(real_folder_.number(), stand_in_name().c_str(), nullptr, AT_SYMLINK_NOFOLLOW);
 }

@@ -47,6 +47,7 @@ Parking::Place Parking::park_the_rest(const Region& region) {
   if (!files_.main().mappings_keep_locks()) return Place::own;
   if (voucher_ != region.incarnation()) {
     const File& log = files_.side().log();
+    if (handover_.try_borrow_locks(log, region.is_crowded())) return Place::borrowed;
     if (handover_.try_park_locks(Membership::locks_of_user(voucher_), log, files_.side().locks_of_user()))
       return Place::door;
   }
