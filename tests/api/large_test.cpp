@@ -4,6 +4,8 @@
 #include <thread>
 
 #include "api/fixture.h"
+#include "pager/pager.h"
+#include "txn/large/layer_set.h"
 #include "wharf/operations.h"
 
 namespace wharf::test {
@@ -83,12 +85,19 @@ TEST_F(Large, KilledAfterPublishingItIsFinishedInTheBackgroundOnceItHasSlowedACo
     if (step == "txn.drained_chunk" && std::this_thread::get_id() == committer)
       std::this_thread::sleep_for(std::chrono::milliseconds(110));
   });
-  db().update([&](Transaction& transaction) {
-    std::this_thread::sleep_for(std::chrono::milliseconds(110));
-    transaction.put(table_, key_of(1999), after()[key_of(1999)]);
-  });
+  for (int look = 0; look < 2; ++look) {  // at the first, the dead one still seems to be at work
+    db().update([&](Transaction& transaction) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(110));
+      transaction.put(table_, key_of(1999), after()[key_of(1999)]);
+    });
+  }
   instrumented::on_step([](std::string_view /*step*/) {});
-  EXPECT_TRUE(eventually([&] { return hidden_trees() == 0; }));
+  Pager pager(path(), options_);
+  EXPECT_TRUE(eventually([&] {
+    const Pager::LanePtr lane = pager.lane();
+    lane->pin(Start::ordered);
+    return txn::PublishedSets::read(*lane).oldest_first().empty();
+  }));
   EXPECT_EQ(rows(), after());
 }
 

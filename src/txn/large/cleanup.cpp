@@ -202,15 +202,11 @@ void Cleanup::help(Lane& lane, const Deadline& call, platform::Nanos transaction
   next_look_at_.set(now + busy_look_interval);
   if (!others_at_work) {
     const diag::InPhase phase(lane.committer().stopwatch(), diag::Phase::large);
+    Drained drained = Drained::until_deadline;  // also if a chunk times out
     pager_.errors().attempt("cleanup.finish", [&] {
       Chunker chunker(pager_, call, help_patience);
       const Deadline share(std::min({now - transaction_began_at, help_time_max, call.left() / 2}));
-      const Drained drained = drain_alone(lane, chunker, share);
-      if (drained == Drained::until_deadline &&
-          (now - transaction_began_at > help_time_max || sometimes("txn.drains_in_background"))) {
-        drainer_has_work_.store(1);
-        std::ignore = drainer_.try_nudge();  // with no thread, later commits go on helping
-      }
+      drained = drain_alone(lane, chunker, share);
       worked = drained != Drained::nothing;
       if (worked) return;
       std::vector<uint64_t> garbage = find_garbage(lane);
@@ -218,6 +214,11 @@ void Cleanup::help(Lane& lane, const Deadline& call, platform::Nanos transaction
       if (worked) free_chunk(lane, chunker, garbage);
     });
     lane.unpin();
+    if (drained == Drained::until_deadline &&
+        (now - transaction_began_at > help_time_max || sometimes("txn.drains_in_background"))) {
+      drainer_has_work_.store(1);
+      std::ignore = drainer_.try_nudge();  // with no thread, later commits go on helping
+    }
   }
   if (worked) reached("txn.helped");
   const platform::Nanos done_at = platform::now();
