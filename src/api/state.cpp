@@ -8,6 +8,7 @@
 #include "platform/lifeline.h"
 #include "platform/output.h"
 #include "platform/per_thread.h"
+#include "shared/dying.h"
 
 namespace wharf {
 namespace {
@@ -49,10 +50,11 @@ Pager::CloseFailure flush_deferred(txn::Engine& engine) {
 
 // The locks of a process outlast its ties to its children, and a close would take them for a live user's.
 void await_death(const Pager& pager, Incarnation opener) {
-  for (const Deadline grace(platform::second); pager.alive(opener) && !grace.passed();) {
+  std::ignore = outwait_the_dying([&] {
+    if (!pager.alive(opener)) return false;
     reached("close.waits_for_the_opener");
-    platform::sleep_for(5 * platform::millisecond);
-  }
+    return true;
+  });
 }
 
 // As Database::wait does.

@@ -10,7 +10,7 @@ struct Identity {
   uint64_t incarnation = 0;
   uint32_t process_id = 0;         // as that process sees itself
   uint32_t process_namespace = 0;  // in which that id has a meaning; 0 if unknown
-  int64_t clock_offset = 0;        // see platform::clock_offset
+  int64_t clock_offset = 0;        // by which its time namespace is ahead of the host
   Text<34> program;
   Text<64> host;
   Text<limits::label_bytes_max> label;

@@ -114,7 +114,7 @@ FeedMark last_mark(PageReader& pages, const Volume& volume, CommitNumber number)
   tree::Cursor commits(pages, volume.commits);
   if (!commits.seek_before(commit_key(number) + '\0')) return volume.after;
   const FeedMark mark = StoredCommit::at(pages, commits).mark;
-  return mark.number > volume.after.number ? mark : volume.after;  // see expire_through
+  return mark.number > volume.after.number ? mark : volume.after;  // earlier commits have expired
 }
 
 Shelf Shelf::read(PageReader& pages) {

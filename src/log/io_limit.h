@@ -32,7 +32,7 @@ class IoLimit {
   const Region& region_;
   const platform::File& log_;
   mutable Atomic<uint64_t> looked_at_{};
-  mutable Counter interval_{};  // see File::write_interval
+  mutable Counter interval_{};  // nanoseconds that a limit charges for one small write
 };
 
 }  // namespace wharf

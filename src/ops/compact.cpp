@@ -412,7 +412,7 @@ class Compaction {
   Packer packer_;
   CompactReport report_;
   tree::HiddenTree hidden_;
-  uint32_t straddling_pages_ = 0;                               // see Mover
+  uint32_t straddling_pages_ = 0;                               // of the longest value across the ceiling
   const bool is_standby_ = !WriteGate(pager_.log()).is_open();  // when it began
   LogPosition counted_at_{};
   bool has_ceiling_ = false;

@@ -40,8 +40,8 @@ class ReadingTeam final : public tree::Helpers {
   uint32_t page_bytes_;
   std::deque<std::shared_ptr<Task>> started_;  // the caller's
   platform::Mutex mutex_;
-  std::deque<std::shared_ptr<Task>> waiting_;  // under that
-  bool is_ending_ = false;                     // likewise
+  std::deque<std::shared_ptr<Task>> waiting_;  // under mutex_
+  bool is_ending_ = false;                     // under mutex_
   platform::Atomic<uint32_t> news_{};
   std::deque<Member> members_;
 };

@@ -10,6 +10,7 @@
 #include "files/side_names.h"
 #include "legacy/leftovers.h"
 #include "shared/deadline.h"
+#include "shared/dying.h"
 
 namespace wharf::ops {
 namespace {
@@ -79,14 +80,14 @@ RestoreTarget::RestoreTarget(const std::filesystem::path& target, const RestoreO
   Membership(*old_).withdraw();
 }
 
-// The kernel may drop a killed process's locks a little after its death, so a holder is given a moment.
 void RestoreTarget::lock_out_others(const File& file) const {
-  for (const Deadline grace(platform::second); !Membership(file).try_be_first();) {
-    if (grace.passed())
-      fail(Errc::busy, path_, "is in use; close every handle on it, or restore to another name");
+  const auto is_held = [&] {
+    if (Membership(file).try_be_first()) return false;
     reached("restore.waits_for_holder");
-    platform::sleep_for(grace.nap(10 * platform::millisecond));
-  }
+    return true;
+  };
+  if (!outwait_the_dying(is_held))
+    fail(Errc::busy, path_, "is in use; close every handle on it, or restore to another name");
 }
 
 void RestoreTarget::check_replaceable(const File& file) const {

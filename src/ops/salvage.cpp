@@ -70,7 +70,7 @@ struct Destination {
 struct Input {
   PageReader& pages;
   PageId page_limit;
-  const uint64_t& stale_reads;  // see RawPages
+  const uint64_t& stale_reads;  // of pages that may lack changes
   const std::vector<std::string>& doubts;
   bool lacks_checkpoints = false;
 };

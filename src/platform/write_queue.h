@@ -23,7 +23,7 @@ class WriteQueue {
   void end();  // it waits for the writes
 
   unsigned long context_ = 0;
-  uint64_t made_in_ = 0;  // see fork_count
+  uint64_t made_in_ = 0;  // the fork_count of the process that made it
 };
 
 }  // namespace wharf::platform

@@ -156,7 +156,8 @@ bool Program::finish_closing() const {
     }
     database.close();
     return true;
-  } catch (const std::exception&) {
+  } catch (const std::exception& error) {
+    complain(error, left_log);
     return false;
   }
 }
