@@ -10,7 +10,7 @@ set_tests_properties(
   operations.Checkpoints.SessionsThatCommitOnceAndDieDoNotAddUp
   operations.LogBytes.TheLogMayEndInsideASegmentButOnlyBeyondItsLastRecord
   operations.Mixtures.AnyBlendOfSectorsGivesACommittedStateOrAnError
-  operations.Mixtures.SoDoesAClosedMarkFromAnotherMoment
+  operations.Mixtures.SalvageUnderAClosedMarkFromAnotherMomentGivesACommittedStateOrSaysSo
   operations.NoRoom.AFileSizeLimitIsAnErrorAndNoSignal
   operations.NoRoom.AFullDiskIsAnErrorReadsGoOnAndWritesResume
   store.Mixtures.OfTwoClosedFilesGiveACommittedStateOrAnError

@@ -7,4 +7,4 @@ Found by `LogDamage.ABadSectorThatHidesTheLastCommitsIsNotTakenForATornTail`, wh
   and the check of that note did not ask about unreadable blocks.
 - **Fix:** if the note names a later generation than recovery reached, and a header cannot be read, the error is `io`. No open succeeds or fails that did not before.
 - **Elsewhere:** if that block hid the only segment of the last session, the log was called another database's. That is now `io` too. `salvage` uses the same scanner, and lists a loss in either case.
-- **Test:** `LogDamage.NorIsOneThatHidesAllOfASegmentThatTheMainFileNames`.
+- **Test:** `LogDamage.AnUnreadableSegmentThatTheMainFileNamesIsNotTakenForATornTail`.

@@ -10,4 +10,4 @@ Past 1,000 entries each owner still gets its first, and an owner's last entry co
 
 `salvage` reads pages in the same way, but through a handle of its own.
 
-**Tests.** `Identity.NorDoesItsCheckCallTheDatabaseDamaged` and `ContainedDamage.CheckNamesEveryDamagedTableAndSaysWhatItLeavesOut`.
+**Tests.** `Identity.ACheckTakesNoClosedDescriptorForDamage` and `ContainedDamage.CheckNamesEveryDamagedTableAndSaysWhatItLeavesOut`.

@@ -18,4 +18,4 @@ is closed the kernel frees the only copy. A second name for the log would be one
 acknowledged commits after `db-wal` was deleted, since they know a deleted log by its count of links, and both left an erased value under the second name after the last close. This release could be taught otherwise, but a running 0.2.0 cannot,
 and whoever deleted a crashed database's three files would leave its rows behind. Opening is refused, so the loss is never silent.
 
-**Tests.** `Idle.ADeletedLogIsPutBackBeforeACrash`, `Idle.AlsoByAReadOnlyOne`, `Idle.AnUnfinishedCopyOfTheLogIsRefused`, `Idle.TheCopyOfADeletedLogGoesAtTheLastClose`.
+**Tests.** `Idle.ADeletedLogIsPutBackBeforeACrash`, `Idle.ADeletedLogIsPutBackByAReadOnlyHandle`, `Idle.AnUnfinishedCopyOfTheLogIsRefused`, `Idle.TheCopyOfADeletedLogGoesAtTheLastClose`.

@@ -8,4 +8,4 @@
 
 **Fix.** The blocks of the last eight rows returned linger too, which keeps their files until the thread ends another transaction.
 
-**Test.** `DropInPointers.SoCanTheLastRowsReturnedWhereverTheirCopiesAre`.
+**Test.** `DropInPointers.TheLastRowsReturnedCanBeCopiedJustAfterTheirTransactionEnds`.

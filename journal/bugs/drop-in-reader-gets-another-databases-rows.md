@@ -8,4 +8,4 @@
 
 **Fix.** `mdb_dbi_open` stores the view, so that reader gets `MDB_BAD_DBI`. The unnamed database's open already did. A transaction that neither opened nor used a handle takes its present meaning.
 
-**Test.** `DropInHandles.NorIsOneThatHasOnlyOpenedItsDatabase`.
+**Test.** `DropInHandles.ATransactionThatHasOnlyOpenedItsDatabaseIsNotSwitchedToTheNextOwner`.

@@ -10,7 +10,7 @@ closed to some of the main file's users; a `chown` of the log ends that. A joine
 
 **Cost.** A first opener after a crash makes two more calls, and about eight if the owners differ. It then refuses a log as above, until a `chown` or `chmod`.
 
-**Tests.** `PlantedOldCopy.*`, `Planted.NorIsItJoinedWithTheLogOfAnotherCopy`.
+**Tests.** `PlantedOldCopy.*`, `Planted.NoSessionIsJoinedWithTheLogOfAnotherCopy`.
 
 ## The tag was no proof either
 
@@ -35,4 +35,4 @@ An earlier release sets no such attribute, so its container's log is refused out
 **Still open** (`owners-own-copy-takes-the-log`). If the owner left a more open copy in a shared folder, another user can rename it beside her log. By their rights the two are just what a crashed
 database is after a `chmod`. Telling them apart needs a note on the log of which file it serves, which was not built.
 
-**Tests.** `Planted.ALogThatTheMainFilesOwnerCannotRead...`, `Planted.NorIsItsSessionJoined`, `PlantedOldCopy.NorDoesAReaderServeIt`, `Upgrade.GivesNobodyTheRows...`.
+**Tests.** `Planted.ALogThatTheMainFilesOwnerCannotRead...`, `Planted.NorIsItsSessionJoined`, `PlantedOldCopy.AReaderDoesNotServeTheLog`, `Upgrade.GivesNobodyTheRows...`.

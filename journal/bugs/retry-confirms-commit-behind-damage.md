@@ -9,4 +9,4 @@ Also `emptied-log-passes-when-a-segment-opens`. Found by a tester, which is a mo
 - **Fix:** a transaction that wrote nothing, and a close, get past the damage first or fail. A read-only handle cannot, so it reads the log as a recovery would, and says that it does not know if that fails. A flush that opens a segment also checks the header of the one before.
 - **Cost:** one small read for each segment.
 - **Left:** a snapshot shows such a commit, since reads must go on so that the rows can be saved.
-- **Tests:** `LostLog.NorThroughARetryAReaderOrAClose`, `LogDamage.AnEmptiedLogIsNoticedByTheFlushThatOpensASegment`.
+- **Tests:** `LostLog.LetsNoLaterCommitBeConfirmedThroughARetryAReaderOrAClose`, `LogDamage.AnEmptiedLogIsNoticedByTheFlushThatOpensASegment`.

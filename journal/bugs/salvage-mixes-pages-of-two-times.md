@@ -38,7 +38,7 @@ Counting every page under an older root as stale would have lost all large value
 
 A fourth tester, also a model, broke the first of them twice:
 
-- `salvage-lists-no-keys-under-an-older-root-after-a-crash`. Reading a root raises its horizon to the header's floor, so an older one seemed to meet a later session's log. Its serial now decides (`Salvage.AlsoIfALaterSessionHasCrashed`).
+- `salvage-lists-no-keys-under-an-older-root-after-a-crash`. Reading a root raises its horizon to the header's floor, so an older one seemed to meet a later session's log. Its serial now decides (`Salvage.ListsEveryKeyUnderAnOlderRootAfterALaterSessionsCrash`).
 - `salvage-drops-large-values-that-the-log-proves`, **which the fix had caused.** The pages of a checkpoint that never ended passed for signs of a lost root, and every large value in the log was dropped. Such pages now count only with
   no header and no log, and a value with stale pages goes to `lost+found`, where it was dropped before (`Salvage.KeepsTheLargeValues*`).
 

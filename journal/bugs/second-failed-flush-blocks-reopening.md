@@ -21,7 +21,7 @@ Only ext4 is asked: one that copies on write calls a block delayed while its old
 ## A failed first flush
 
 Another tester, also a model, found that one failed `put` on a full thin volume kept a closed database from opening. The block that was never stored was the log's first, and the readers of segment headers did not ask about it.
-They now do, and so does the test for a blank log (`read_what_was_stored`). A failure with no such block stays an error. It costs nothing unless a read fails. The test is `FailingDisk.NorDoesAFailedFirstFlush`.
+They now do, and so does the test for a blank log (`read_what_was_stored`). A failure with no such block stays an error. It costs nothing unless a read fails. The test is `FailingDisk.AFailedFirstFlushDoesNotKeepItFromOpening`.
 
 **Left** (`core/failed-flushes-block-opening-on-an-overlay`, from the same tester). An overlay hides which file system lies beneath it. If that copies on write, a delayed block can have acknowledged commits stored, so it cannot count as zeros.
 With blocks of 1 KiB, one delayed block makes its whole page unreadable, stored bytes included. That has no script, and no attempt.

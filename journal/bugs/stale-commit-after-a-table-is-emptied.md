@@ -26,6 +26,6 @@ The simulator also found a slip in this fix, once in 300,000 runs: a failed lock
 
 **Cost.** Transactions that are open as pages are leaked or freed again compare their reads once. Only damage brings that about.
 
-**Test.** `EmptiedTable.EvenIfItsRootThenComesBack`, which commits the stale write without the fix.
+**Test.** `EmptiedTable.ConflictsWithEarlierReadsThoughItsRootComesBack`, which commits the stale write without the fix.
 
 **Left** (`upgrade/older-transaction-commits-after-a-moved-root-comes-back`). Earlier releases validate by their own rule. Only a change to each leaf would tell them, and the leaves below a damaged branch cannot be found.

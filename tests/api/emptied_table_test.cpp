@@ -58,7 +58,7 @@ TEST_F(EmptiedTable, ConflictsWithEarlierReads) {
   EXPECT_EQ(times_reached("txn.noted_leaks"), 0);
 }
 
-TEST_F(EmptiedTable, AlsoIfItCouldNotBeRead) {
+TEST_F(EmptiedTable, ConflictsWithEarlierReadsThoughItCouldNotBeRead) {
   expect_conflicts([&] { fail_next_layer(); });
   EXPECT_EQ(times_reached("txn.noted_leaks"), 8);
   compact(db(), {.pace = {.bytes_per_second = 0}});
@@ -72,7 +72,7 @@ void take_free_page(PageEditor& pages, PageId wanted) {
 }
 
 // A compaction and the free list can bring that about, if the sizes are just right.
-TEST_F(EmptiedTable, EvenIfItsRootThenComesBack) {
+TEST_F(EmptiedTable, ConflictsWithEarlierReadsThoughItsRootComesBack) {
   load(numbered_rows(2500, 900));
   db().checkpoint();
   PageId root = 0;

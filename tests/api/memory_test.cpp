@@ -97,7 +97,7 @@ TEST_F(Memory, ARollbackFreesWhatItUndoes) {
   EXPECT_EQ(snapshot.find_table("created"), created);
 }
 
-TEST_F(Memory, AlsoIfACursorHasMovedToAnOlderWriteSince) {
+TEST_F(Memory, ARollbackFreesWhatItUndoesThoughACursorHasMovedToAnOlderWrite) {
   Transaction transaction = db().begin();
   transaction.put(table_, "a kept", "its value");
   Cursor cursor = transaction.scan(table_);

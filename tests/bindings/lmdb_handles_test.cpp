@@ -123,7 +123,7 @@ TEST_F(DropInHandles, ATransactionIsNotSwitchedToTheNextOwnerOfAClosedHandle) {
   mdb_txn_abort(second);
 }
 
-TEST_F(DropInHandles, NorIsOneThatHasOnlyOpenedItsDatabase) {
+TEST_F(DropInHandles, ATransactionThatHasOnlyOpenedItsDatabaseIsNotSwitchedToTheNextOwner) {
   for (const char* name : {"bob", "alice"}) elsewhere([&] { rebuild(name, {"k"}); });
   MDB_txn* reader = begin(MDB_RDONLY);
   dbi = open_database(reader, "alice");

@@ -203,7 +203,7 @@ TEST_F(DropInPointers, TheFirst32MiBCanBeCopiedJustAfterTheirTransactionEnds) {
   }
 }
 
-TEST_F(DropInPointers, SoCanTheLastRowsReturnedWhereverTheirCopiesAre) {
+TEST_F(DropInPointers, TheLastRowsReturnedCanBeCopiedJustAfterTheirTransactionEnds) {
   load(5000);
   for (const unsigned flags : {MDB_RDONLY, 0}) {
     MDB_txn* txn = begin(flags);

@@ -188,7 +188,7 @@ TEST_F(Backup, ABulkLoadAtItsBaseCostsAnIncrementOnlyWhatChangedSinceThatBegan) 
   }
 }
 
-TEST_F(Backup, NorDoesALargeTransactionThatWasAboutToCommitCostItTheOlderPages) {
+TEST_F(Backup, ALargeTransactionThatWasAboutToCommitCostsAnIncrementNoOlderPages) {
   put_rows(db(), "other", numbered_rows(20'000, 100));
   const uint64_t all_pages = back_up("earlier").pages;
   for (const bool commits : {true, false}) {

@@ -35,7 +35,7 @@ TEST_F(CleaningUp, CreatingATableMergesAnothersTransactionOnlyWhileItHasTime) {
   paused->kill();
 }
 
-TEST_F(CleaningUp, SoItDoesWhenThereIsNoPlaceForItsLayerSet) {
+TEST_F(CleaningUp, OneWithNoPlaceForItsLayerSetMergesAnothersOnlyWhileItHasTime) {
   put("z", "so that the layers must be merged");
   for (int sets = 0; sets < 5; ++sets) publisher()->kill();
   EXPECT_LE(chunks_done_by("txn.drained_chunk", [](Database& database) { database.table("new"); }), 1U);

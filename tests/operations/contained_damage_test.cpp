@@ -741,7 +741,7 @@ TEST_F(UnreadableMap, TheFileGrowsPastIt) {
   expect_whole_again();
 }
 
-TEST_F(UnreadableMap, SoDoesABulkLoad) {
+TEST_F(UnreadableMap, ABulkLoadGrowsPastIt) {
   while_unreadable(leaf_of(2999), [&] {
     BulkLoader loader = db().bulk_load(db().table("loaded"));
     for (const auto& [key, value] : hit_rows_) loader.append(key, value);

@@ -160,7 +160,7 @@ TEST_F(ErasureBeside, CompactionWaitsForBorrowedPagesAndClearsThoseThatComeBackU
 }
 
 // Too few pages are free for a tail, so they are listed once.
-TEST_F(ErasureBeside, SoItDoesForPagesThatAreBorrowedAfterItHasListedThem) {
+TEST_F(ErasureBeside, CompactionClearsPagesThatAreBorrowedAfterItHasListedThem) {
   db().table("loaded");
   drop_secrets(10'000, 60);
   compact_beside_a_load_from("compact.listed_free_pages");

@@ -332,7 +332,7 @@ TEST_F(Erasure, ABackupLacksWhatAKilledCommitterHadErased) {
   EXPECT_THAT(remains_in(dir_.file("full"), value_mark, contents), IsEmpty());
 }
 
-TEST_F(Erasure, SoDoesOneThroughAReadOnlyHandle) {
+TEST_F(Erasure, ABackupThroughAReadOnlyHandleLacksWhatAKilledCommitterHadErased) {
   const Contents contents = erase_and_get_killed(open());
   Database reader = Database::open(path_, {.read_only = true});
   backup(reader, dir_.file("full"));

@@ -203,7 +203,7 @@ TEST_F(Files, AnOlderCopyOfTheLogIsRefusedAfterACrash) {
   expect_whole(path_);
 }
 
-TEST_F(Files, SoIsOneFromEarlierInTheSameGeneration) {
+TEST_F(Files, ACopyOfTheLogFromEarlierInTheSameGenerationIsRefused) {
   add(open(path_));
   crash_after(path_, {}, [&](Database& database) {
     put_rows(database, "early", {});

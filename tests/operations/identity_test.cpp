@@ -222,7 +222,7 @@ TEST_F(Identity, NoCommitIsAcknowledgedIntoADeletedFile) {
   }
 }
 
-TEST_F(Identity, NorIsOneWhoseFileWasDeletedWhileItWaited) {
+TEST_F(Identity, NoCommitIsAcknowledgedIfItsFileWasDeletedWhileItWaited) {
   const auto committer = stop_child_at("commit.before_order", [&] {
     EXPECT_THAT([&] { open(path_).table("t"); }, FailsWith(Errc::outcome_unknown, "deleted"));
   });
@@ -233,7 +233,7 @@ TEST_F(Identity, NorIsOneWhoseFileWasDeletedWhileItWaited) {
 }
 
 // Behind a commit that is not durable, a busy handle orders its own before it looks.
-TEST_F(Identity, NorIsOneThatQueuedForItsFlush) {
+TEST_F(Identity, NoCommitThatQueuedForItsFlushIsAcknowledgedIntoADeletedFile) {
   Database database = open(path_);
   const Table table = database.table("t");
   const auto put = [&] { database.update([&](Transaction& writer) { writer.put(table, "key", "value"); }); };
@@ -366,7 +366,7 @@ TEST_F(Identity, AProgramThatClosesItsDescriptorsHarmsNeitherItsOwnFilesNorTheDa
   EXPECT_THAT(tables_of(file("other")), ElementsAre("other", "still open"));
 }
 
-TEST_F(Identity, NorDoesItsCheckCallTheDatabaseDamaged) {
+TEST_F(Identity, ACheckTakesNoClosedDescriptorForDamage) {
   commit(open(path_), "t", 300);
   for (const bool midway : {false, true}) {
     EXPECT_TRUE(Child([&] {
@@ -379,7 +379,7 @@ TEST_F(Identity, NorDoesItsCheckCallTheDatabaseDamaged) {
   }
 }
 
-TEST_F(Identity, NorDoesItReadAnOlderCopyThatGotThoseNumbers) {
+TEST_F(Identity, AnOlderCopyThatGotTheNumbersOfClosedDescriptorsIsNotRead) {
   commit(open(path_), "t", 300);
   fs::copy_file(path_, file("copy"));
   put_rows(open(path_), "t", {{key_of(299), "newer"}});

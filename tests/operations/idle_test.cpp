@@ -205,7 +205,7 @@ TEST_F(Idle, ADeletedLogIsPutBackBeforeACrash) {
   EXPECT_EQ(contents_of(path_), (Contents{{"t", rows_}}));
 }
 
-TEST_F(Idle, AlsoByAHandleThatHasDoneNothing) {
+TEST_F(Idle, ADeletedLogIsPutBackByAHandleThatHasDoneNothing) {
   crash_after(path_, {}, [&](Database& /*holder*/) {
     put_rows(Database::open(path_), "t", rows_);
     EXPECT_TRUE(comes_to("tend.copied_log", [&] { fs::remove(log_); }));
@@ -213,7 +213,7 @@ TEST_F(Idle, AlsoByAHandleThatHasDoneNothing) {
   EXPECT_EQ(contents_of(path_), (Contents{{"t", rows_}}));
 }
 
-TEST_F(Idle, AlsoByAReadOnlyOne) {
+TEST_F(Idle, ADeletedLogIsPutBackByAReadOnlyHandle) {
   crash_after(path_, {}, [&](Database& writer) {
     static std::optional<Database> holder;  // which is to outlast this call
     holder = Database::open(path_, {.read_only = true});
@@ -408,7 +408,7 @@ TEST_F(Idle, ALongRestDoesNotKeepSuchAProgramAlive) {
   EXPECT_TRUE(program_that_leaves_main(path_, rows_, start_resting)->succeeds());
 }
 
-TEST_F(Idle, EvenWhileAnotherCommits) {
+TEST_F(Idle, AProgramWithNoMainThreadEndsWhileAnotherCommits) {
   const BusyWriter writer(path_, {}, 1);
   EXPECT_TRUE(program_that_leaves_main(path_, rows_)->succeeds());
 }

@@ -166,7 +166,7 @@ TEST_F(DaemonsClose, LeavesOnlyTheMainFileThoughTheHandleWasNeverUsedThere) {
   expect_main_file_is_whole();
 }
 
-TEST_F(DaemonsClose, SoDoesItsDestructor) {
+TEST_F(DaemonsClose, ADestructorLeavesOnlyTheMainFile) {
   run_daemon([](Database database) { const Database last = std::move(database); });
   expect_main_file_is_whole();
 }
@@ -288,11 +288,11 @@ TEST_F(DaemonsLostCommit, IsReportedByItsClose) {
   expect_report_after([](Database&) {});
 }
 
-TEST_F(DaemonsLostCommit, AlsoAfterItHasUsedTheHandle) {
+TEST_F(DaemonsLostCommit, IsReportedAfterItHasUsedTheHandle) {
   expect_report_after([](Database& database) { std::ignore = database.snapshot(); });
 }
 
-TEST_F(DaemonsLostCommit, AlsoByTheChildOfOneThatHasUsedIt) {
+TEST_F(DaemonsLostCommit, IsReportedByTheChildOfOneThatHasUsedTheHandle) {
   expect_report_after([](Database& database) {
     std::ignore = database.snapshot();
     const pid_t parent = getpid();
@@ -301,7 +301,7 @@ TEST_F(DaemonsLostCommit, AlsoByTheChildOfOneThatHasUsedIt) {
   });
 }
 
-TEST_F(DaemonsLostCommit, AlsoInAChrootThatHasNoProc) {
+TEST_F(DaemonsLostCommit, IsReportedInAChrootThatHasNoProc) {
   if (!Child([&] { _exit(chroot(dir_.path().c_str()) == 0 ? 0 : 1); }).succeeds())
     GTEST_SKIP() << "chroot is not permitted here";
   expect_report_after([&](Database&) { ASSERT_EQ(chroot(dir_.path().c_str()), 0); });

@@ -49,7 +49,7 @@ TEST_F(Leftovers, AHandleThatGoesWithoutTheNoteIsReported) {
   EXPECT_EQ(check(database).note_failures, 1U);
 }
 
-TEST_F(Leftovers, SoIsAFlushThatCannotWriteIt) {
+TEST_F(Leftovers, AFlushThatCannotWriteTheNoteIsReported) {
   Database database = Database::open(path_, tiny_options());
   const Table table = database.table("u");
   instrumented::on_step([](std::string_view step) {

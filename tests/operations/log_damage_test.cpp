@@ -123,7 +123,7 @@ TEST_F(LogDamage, ACutDuringAFlushIsNoticed) {
   EXPECT_TRUE(error.has_value());
 }
 
-TEST_F(LogDamage, SoIsOneDuringASlowSync) {
+TEST_F(LogDamage, ACutDuringASlowSyncIsNoticed) {
   Database database = open();
   const Table table = database.table("t");
   put_rows(database, "lost", rows_);
@@ -175,7 +175,7 @@ TEST_F(LogDamage, ACheckpointLeavesALogThatARecoveryCanRead) {
   EXPECT_TRUE(contents_of(path_) == (Contents{{"t", {{"key", "last"}}}}));
 }
 
-TEST_F(LogDamage, SoDoesTheNextCommitOnceDamageHasBeenSeen) {
+TEST_F(LogDamage, TheCommitAfterDamageWasSeenLeavesALogThatARecoveryCanRead) {
   crash_after(path_, options_, [&](Database& database) {
     bury_marker(database);
     spoil_marker();
@@ -250,7 +250,7 @@ TEST_P(LostLog, LetsNoLaterCommitBeConfirmedOtherwise) {
   EXPECT_THAT(commit, FailsWith(Errc::corrupt, "takes no more commits"));
 }
 
-TEST_P(LostLog, NorItsTicket) {
+TEST_P(LostLog, LetsNoLaterTicketBeConfirmed) {
   Database database = open();
   const Table table = database.table("t");
   put_rows(database, "lost", rows_);
@@ -265,7 +265,7 @@ TEST_P(LostLog, NorItsTicket) {
               FailsWith(Errc::outcome_unknown, "damaged"));
 }
 
-TEST_P(LostLog, NorThroughARetryAReaderOrAClose) {
+TEST_P(LostLog, LetsNoLaterCommitBeConfirmedThroughARetryAReaderOrAClose) {
   Database other = open(), database = open(), reader = Database::open(path_, {.read_only = true});
   const Table table = database.table("t");
   put_rows(database, "lost", rows_);
@@ -281,7 +281,7 @@ TEST_P(LostLog, NorThroughARetryAReaderOrAClose) {
   EXPECT_THAT([&] { database.close(); }, FailsWith(Errc::outcome_unknown, "may be lost"));
 }
 
-TEST_P(LostLog, NorThroughACloseBesideAnOpenSnapshot) {
+TEST_P(LostLog, LetsNoLaterCommitBeConfirmedThroughACloseBesideAnOpenSnapshot) {
   Database other = open(), database = open();
   const Table table = database.table("t");
   const Snapshot snapshot = database.snapshot();
@@ -316,13 +316,13 @@ TEST_F(LogDamage, ABadSectorPastTheEndCostsARecoveryNothing) {
   EXPECT_TRUE(contents_of(path_)["t"] == rows_);
 }
 
-TEST_F(LogDamage, NorDoesOneAtTheStartOfAFreeSegment) {
+TEST_F(LogDamage, ABadSectorAtTheStartOfAFreeSegmentCostsARecoveryNothing) {
   commit_and_crash();
   const auto bad = bad_sectors(free_segment_offset());
   EXPECT_TRUE(contents_of(path_)["t"] == rows_);
 }
 
-TEST_F(LogDamage, NorDoesThatKeepNewcomersOut) {
+TEST_F(LogDamage, ABadSectorInAFreeSegmentKeepsNoNewcomerOut) {
   std::optional database = open();
   put_rows(*database, "t", rows_);
   const auto bad = bad_sectors(free_segment_offset());
@@ -341,7 +341,7 @@ TEST_F(LogDamage, ABadSectorThatHidesTheLastCommitsIsNotTakenForATornTail) {
   EXPECT_TRUE(contents_of(path_)["t"] == rows_);
 }
 
-TEST_F(LogDamage, NorIsOneThatHidesTheNewestSegmentsHeader) {
+TEST_F(LogDamage, ABadSectorThatHidesTheNewestSegmentsHeaderIsNotTakenForATornTail) {
   crash_after(path_, options_, [](Database& database) { put_rows(database, "earlier", {{"key", "value"}}); });
   const std::string main = read_file(path_);
   commit_and_crash();
@@ -351,7 +351,7 @@ TEST_F(LogDamage, NorIsOneThatHidesTheNewestSegmentsHeader) {
   EXPECT_THAT([&] { open(); }, FailsWith(Errc::io, "there may be more commits"));
 }
 
-TEST_F(LogDamage, NorIsOneThatHidesAllOfASegmentThatTheMainFileNames) {
+TEST_F(LogDamage, AnUnreadableSegmentThatTheMainFileNamesIsNotTakenForATornTail) {
   const auto expect_the_disk_blamed = [&](const std::string& value) {
     // A session's first flush holds only the segment's header, and its first commit is in the second block.
     const uint64_t second = newest_segment_offset() + BadSector::bytes;

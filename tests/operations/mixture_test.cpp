@@ -194,7 +194,7 @@ TEST_F(Mixtures, SalvageGivesACommittedStateOrSaysThatItMayNot) {
 }
 
 // No disk splits a sector so, but the header does not rely on that.
-TEST_F(Mixtures, SoDoesAClosedMarkFromAnotherMoment) {
+TEST_F(Mixtures, SalvageUnderAClosedMarkFromAnotherMomentGivesACommittedStateOrSaysSo) {
   const std::string first = moments_.front().main.substr(ClosedMark::offset, sizeof(ClosedMark));
   for (Moment moment : moments_) {
     const bool in_use = load<Mark>(&moment.main[InUseMark::offset]).number >

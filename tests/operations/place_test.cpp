@@ -221,7 +221,7 @@ TEST_F(Privacy, AStrangersFileIsNeverTakenForTheLog) {
   EXPECT_EQ(size_and_close(log), 0);
 }
 
-TEST_F(Privacy, NorIsOneThatGotTheTeamsGroupFromTheDirectory) {
+TEST_F(Privacy, AFileThatGotTheTeamsGroupFromTheDirectoryIsNotTakenForTheLog) {
   ASSERT_EQ(chown(dir_.path().c_str(), 0, team) + chmod(dir_.path().c_str(), 02777), 0);
   allow(0660);
   const int log = plant_log(0660, team);

@@ -675,7 +675,7 @@ TEST_F(Salvage, ListsEveryKeyUnderAnOlderRoot) {
   EXPECT_THAT(report.losses, lists_all_of("second", is_stale));
 }
 
-TEST_F(Salvage, AlsoIfALaterSessionHasCrashed) {
+TEST_F(Salvage, ListsEveryKeyUnderAnOlderRootAfterALaterSessionsCrash) {
   put_rows(Database::open(path_), "second", {{key_of(1500), "changed"}});
   commit_and_crash(1);
   spoil(marked_root().copies);
@@ -789,7 +789,7 @@ TEST_F(SalvageWithNoHeader, TakesTheRootThatTheLogNamesOverOneThatNeverCounted) 
   EXPECT_TRUE(rescued_ == expected_);
 }
 
-TEST_F(SalvageWithNoHeader, OrElseTheOneThatTheLogBeganWith) {
+TEST_F(SalvageWithNoHeader, TakesTheRootThatTheLogBeganWithIfItNamesNoOther) {
   put_rows(Database::open(path_), "second",
            {{key_of(1510), expected_["second"][key_of(1510)] = "in a bundle"}});
   leave_a_root_that_never_counted(false);

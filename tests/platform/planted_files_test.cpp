@@ -133,13 +133,13 @@ TEST_F(Planted, AReadersFileIsNotTakenForTheLog) {
   EXPECT_EQ(log.status().size, 0U);
 }
 
-TEST_F(Planted, NorIsTheOwnersOwnIfOthersCouldOpenIt) {
+TEST_F(Planted, TheOwnersOwnFileIsNotTakenForTheLogIfOthersCouldOpenIt) {
   const File log = plant_log(alice, team, 0666);
   const auto alices = holder(alice);
   EXPECT_EQ(log.status().size, 0U);
 }
 
-TEST_F(Planted, NorIsOneThatGotTheTeamsGroupThroughTheDirectorysList) {
+TEST_F(Planted, AFileThatGotTheTeamsGroupThroughTheDirectorysListIsNotTakenForTheLog) {
   give(path_, alice, team, 0660);
   give(dir_.path(), 0, team, 03770);
   if (!list_too(dir_.path(), 7, {ACL_USER, 7, eve})) GTEST_SKIP() << "this file system has no access lists";
@@ -190,7 +190,7 @@ TEST_F(PlantedOldCopy, AnOpenerLeavesTheLogAlone) {
   EXPECT_NO_THROW(open());
 }
 
-TEST_F(PlantedOldCopy, NorDoesAReaderServeIt) {
+TEST_F(PlantedOldCopy, AReaderDoesNotServeTheLog) {
   EXPECT_THAT([&] { contents_of(path_); }, FailsWith(Errc::read_only, "another copy"));
 }
 
@@ -211,7 +211,7 @@ TEST_F(Planted, ALogThatTheMainFilesOwnerCannotReadIsNotRecoveredFromThoughItHas
   EXPECT_NO_THROW(open());
 }
 
-TEST_F(Planted, NorIsItsSessionJoinedThroughACopy) {
+TEST_F(Planted, TheSessionOfAPrivateLogIsNotJoinedThroughACopy) {
   give(dir_.path(), 0, 0, 0777);
   give(path_, alice, team, 0600);
   const auto alices = holder(alice);
@@ -222,7 +222,7 @@ TEST_F(Planted, NorIsItsSessionJoinedThroughACopy) {
   EXPECT_EQ(owner_of(log_), alice);
 }
 
-TEST_F(Planted, NorDoesTheOwnersOwnMoreOpenCopyGetHerPrivateLog) {
+TEST_F(Planted, TheOwnersOwnMoreOpenCopyDoesNotGetHerPrivateLog) {
   holder(alice)->kill();
   give(log_, alice, team, 0600);
   EXPECT_THAT([&] { open(); }, FailsWith(Errc::read_only, "chmod --reference=db db-commits"));
@@ -236,7 +236,7 @@ TEST_F(Planted, NoNewRowGoesToTheLogOfAKilledTeammateWhoMayHaveLeftTheTeam) {
   expect_passed_over(File::open(log_, platform::Access::read).value());
 }
 
-TEST_F(Planted, NorToALogThatOthersCouldOpenBeforeTheMainFileWasMadePrivate) {
+TEST_F(Planted, NoNewRowGoesToALogThatOthersCouldOpenBeforeTheMainFileWasMadePrivate) {
   holder(alice)->kill();
   std::ifstream eves(log_);
   give(path_, alice, team, 0600);
@@ -347,7 +347,7 @@ TEST_F(PlantedInTeamsDirectory, WhatAKilledTeammateLeavesIsRecovered) {
   EXPECT_EQ(owner_of(log_), bob);
 }
 
-TEST_F(PlantedInTeamsDirectory, SoItIsAfterARestore) {
+TEST_F(PlantedInTeamsDirectory, WhatAKilledTeammateLeavesIsRecoveredAfterARestore) {
   back_up(dir_.file("full"));
   holder(bob)->kill();
   as(alice, [&] {
@@ -356,14 +356,14 @@ TEST_F(PlantedInTeamsDirectory, SoItIsAfterARestore) {
   });
 }
 
-TEST_F(PlantedInTeamsDirectory, SoItIsIfASecondGroupMayCreateFiles) {
+TEST_F(PlantedInTeamsDirectory, WhatAKilledTeammateLeavesIsRecoveredIfASecondGroupMayCreateFiles) {
   if (!list_too(dir_.path(), 7, {ACL_GROUP, 7, eve}, 5))
     GTEST_SKIP() << "this file system has no access lists";
   holder(bob)->kill();
   as(alice, [&] { commit(open()); });
 }
 
-TEST_F(PlantedInTeamsDirectory, SoItIsIfOnlyASecondGroupMayWrite) {
+TEST_F(PlantedInTeamsDirectory, WhatAKilledTeammateLeavesIsRecoveredIfOnlyASecondGroupMayWrite) {
   if (!list_too(path_, 4, {ACL_GROUP, 6, eve})) GTEST_SKIP() << "this file system has no access lists";
   holder(eve)->kill();
   as(alice, [&] { commit(open()); });
@@ -444,7 +444,7 @@ TEST_F(Planted, AFileThatIsRenamedIntoALiveSessionKeepsItsRights) {
   EXPECT_EQ(fs::status(log_).permissions(), fs::perms{0600});
 }
 
-TEST_F(Planted, NorIsItJoinedOnTheStrengthOfAReadersLocks) {
+TEST_F(Planted, NoSessionIsJoinedOnTheStrengthOfAReadersLocks) {
   give(dir_.path(), 0, 0, 0777);
   give(path_, alice, team, 0666);
   const auto alices = holder(alice);
@@ -461,7 +461,7 @@ TEST_F(Planted, NorIsItJoinedOnTheStrengthOfAReadersLocks) {
   }
 }
 
-TEST_F(Planted, NorIsItJoinedWithTheLogOfAnotherCopy) {
+TEST_F(Planted, NoSessionIsJoinedWithTheLogOfAnotherCopy) {
   give(dir_.path(), 0, 0, 0777);
   fs::copy_file(path_, dir_.file("other"));
   const auto alices = holder(alice);
