@@ -35,6 +35,10 @@ all the rows deleted so far when a loop runs backwards, so it is found only when
 Locks belong to an inode, so no descriptor does both. A program that does its own locking says so with `MDB_NOLOCK`, and
 only then gets a stand-in. Its name is one that only Wharf uses, because its time is changed.
 
+Always to give the stand-in was tried later (commit 5aa3b04cf). `admitted/drop-in-file-lock-hangs` then passes, and so did a short run of Knot Resolver's cache.
+But `lmdb.answers_as_the_real_library_does` fails, since the descriptor is no longer the data file: any program that looks at its inode or size, or reads it, gets a wrong answer in silence. That is worse than a hang
+which shows at the first run, so it was taken out.
+
 ## Deleted on purpose
 
 Once the engine refused commits to a deleted file, Knot DNS no longer started: it opens a new environment for its

@@ -23,6 +23,11 @@ All three move together: with only the incarnation gone, a newcomer could neithe
 **Left.** Overlays (`admitted/raw-fork-child-on-an-overlay-keeps-dead-parent-alive`). A parent that dies in its open or close, or after it has run `compact`. On btrfs, the snapshots that it had open.
 The child also keeps the locks on the side files, which therefore stay after the last close until it has ended. Those locks must go with the descriptors, since they tell a closer that a process is dying.
 
+**Tried for overlays.** The door's thread alone may not keep the locks, since a kill can end it while another thread writes. They need a holder that goes with the address space, and that no child inherits.
+Linux's asynchronous I/O is one: send the description into a socket, have a poll of that socket pending, and close all three descriptors. In a small program on an overlay, the lock then held while the process lived,
+and went at its death beside a raw child, five times of five. But that death took 33 to 102 ms in place of 0.2, at a load of 80 on 32 cores, since the kernel waits before it frees such a queue. Every program and command in a container's own layer would pay that
+at each exit, and the others would wait as much longer for a dead one's locks. So it was not put into the engine.
+
 ### A raw child made during the move: narrowed
 
 **Found by** a tester, which is a model. Such a child keeps the second description, which the parent can no longer unlock. If the session had made no commit, the close removed the side files, and nobody could join or be first while the child lived.
@@ -34,6 +39,7 @@ gets the description through the mapping, and Linux cannot do those two at once.
 so a store to a page of our own faults if there has been one, and the thread's count of faults shows that (`platform/linux/mapped_locks.cpp`). The handle then keeps its locks in its own description, which its close unlocks.
 
 **Left.** In a crowd a handle borrows a description that has its locks already, so to notice the child is too late (`everyday/raw-child-made-during-an-open-looks-like-a-user`).
+Never to borrow was tried (commit 5aa3b04cf). Then 30 rounds of the script pass, but an open and a close beside only 250 handles take 2.0 ms of processor time in place of 1.2, and [that grows with the crowd](../crowds.md). It was taken out.
 
 **Tests.** `RawFork.*`. Two older tests used such a child to stand for a dying process's locks, and now keep those in the descriptor to do so.
 

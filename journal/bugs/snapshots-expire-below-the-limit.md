@@ -27,3 +27,7 @@ To spare the oldest, some younger ones must lose their versions. But a root can 
 Either cure needs a new format.
 
 Leaving versions in bundles once the past is full was considered too. A line has five parts that can hold them, each under 1 GiB, so no group of format 2 can keep the default 16 GiB.
+
+That was built for format 3, whose trays take what a line has no place for (commit 5aa3b04cf). With the limit on one part cut to a 32nd, the script's load lost its snapshots after 71 of them before, and after 279 with the change.
+So it too only moves the bug, since a piece takes all of a group's tray at once. The bundles also escape the count that `retained_bytes_max` limits, which said 34 MiB of 134. It was taken out.
+A past that links to an older one was not built. It needs a new flag in the format, and the free space, the audit and compaction would have to read pasts to learn which blocks a line has.
