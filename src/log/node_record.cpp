@@ -49,6 +49,8 @@ void install_trailer(const Region& region, LogPoint end, const NodeTrailer& trai
     if (ended < end.position) node.earlier_rewrites_ended.raise(ended);
     node.rewritten.raise({end.position, trailer.node.epoch});
   }
+  if (settings.has(NodeSettings::copying) && settings.has(NodeSettings::by_quorum))
+    node.shown_before_copy.raise(end.commit);
   if (settings.has(NodeSettings::ends_rewrite)) node.rewrite_ended.raise(end.position);
   if (settings.has(NodeSettings::releases | NodeSettings::starts_anew)) node.released.raise(end);
   if (settings.has(NodeSettings::was_compacted)) node.was_compacted.store(1);

@@ -259,6 +259,7 @@ Place Replica::begin_epoch(uint64_t epoch, Confirming confirming) {
     parts.region->history.epoch.store(draw_epoch_tag());  // the last one's numbers may have been undone
   }
 
+  parts.node.shown_before_copy.store(std::min(parts.node.shown_before_copy.load(), last().number));
   EpochOpener opener;
   const uint64_t digest = platform::random_u64();
   const auto edit = [&](NodeStep& step) {

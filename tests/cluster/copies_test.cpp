@@ -172,39 +172,71 @@ TEST_F(Copies, MissNoPageThatTheStandbyChangesByConfirmingItsTailMeanwhile) {
   expect_same_rows();
 }
 
-TEST_F(Copies, BringEveryPageOnceTheStandbysTailCannotBeTakenBack) {
-  const std::string mark = "a row on a page that will be damaged";
-  fill("frail", mark, 1);
-  copy_the_rest();
-  leave_landmark();
-  standby_->join_quorum(primary_->database_id());
-  standby_->begin_epoch(2);
-  standby_->allow_writes(true);
-  {
-    Database database =
-        Database::open(standby_.path(), {.timeout = std::chrono::seconds(1), .local_reads = true});
+class CopiesAfterDamage : public Copies {
+ protected:
+  CopiesAfterDamage() {
+    fill("frail", mark_, 1);
+    copy_the_rest();
+    leave_landmark();
+    standby_->join_quorum(primary_->database_id());
+  }
+
+  Database open_standby_briefly() const {
+    return Database::open(standby_.path(), {.timeout = std::chrono::seconds(1), .local_reads = true});
+  }
+  void give_standby_a_tail_on_a_damaged_page() {
+    standby_->begin_epoch(3);
+    standby_->allow_writes(true);
     const auto write = [](Transaction& writes) {
       for (const char* table : {"frail", "rows"})
         writes.put(writes.create_table(table), "new", "never confirmed");
     };
-    EXPECT_THROW(database.update(write), Error);
+    EXPECT_THROW(open_standby_briefly().update(write), Error);
+    standby_.stop();
+    spoil_text_in(standby_.path(), mark_);
+    standby_.start();
   }
-  standby_.stop();
-  spoil_text_in(standby_.path(), mark);
+
+  const std::string mark_ = "a row on a page that will be damaged";
+};
+
+TEST_F(CopiesAfterDamage, BringEveryPageOnceTheStandbysTailCannotBeTakenBack) {
+  give_standby_a_tail_on_a_damaged_page();
   fill("more", "second");
   primary_.start();
-  standby_.start();
   EXPECT_THAT(refusal_of([&] { copy_the_rest(); }), HasSubstr("takes a fresh copy"));
   EXPECT_THAT(primary_.log, HasSubstr("the pages that have changed"));
 
   standby_.start();
   EXPECT_EQ(standby_->last(), Point());
-  Database reader =
-      Database::open(standby_.path(), {.timeout = std::chrono::seconds(1), .local_reads = true});
+  Database reader = open_standby_briefly();
   EXPECT_THROW((void)reader.snapshot(), Error);
   copy_the_rest();
   EXPECT_THAT(primary_.log, HasSubstr("every page"));
   expect_same_rows();
+}
+
+TEST_F(CopiesAfterDamage, ShowNoStateThatIsOlderThanTheStandbyHadConfirmed) {
+  primary_.start();
+  primary_->join_quorum(primary_->database_id());
+  const uint64_t copied = primary_->last().number;
+  const Point shown = primary_->begin_epoch(2);
+  const auto catch_up = [&] {
+    standby_->append(primary_->read_commits(copied, 1 << 20));
+    standby_->confirm(shown.number);
+    await("a sync", [&] { return standby_->confirmed() == shown; });
+  };
+  catch_up();
+  give_standby_a_tail_on_a_damaged_page();
+  EXPECT_THAT(refusal_of([&] { standby_->undo_to(shown.number); }), HasSubstr("takes a fresh copy"));
+  while (standby_->last() == Point()) copy_parts(1);
+  ASSERT_EQ(standby_->last().number, copied);
+
+  standby_->tend({});
+  Database reader = open_standby_briefly();
+  EXPECT_THROW((void)reader.snapshot(), Error);
+  catch_up();
+  EXPECT_EQ(reader.snapshot().point().number, shown.number);
 }
 
 TEST_F(Copies, LeaveNoErasedRowThatTheStandbysOwnCompactionCannotRemove) {

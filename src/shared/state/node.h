@@ -18,6 +18,9 @@ struct NodeState {
   AtomicPair<LogPosition> rewritten;
   Atomic<LogPosition> rewrite_ended;
   Atomic<LogPosition> earlier_rewrites_ended;
+  // The last commit that a quorum's node had confirmed before a copy. A new primary may not have confirmed that yet, and so send an
+  // older state. Only the relay lowers it, if the operator makes this node lead without those commits.
+  Atomic<CommitNumber> shown_before_copy;
 
   // Only the relay changes these: the first commit that it last undid, by the cluster's epoch and its digest, and the
   // numbers that it undid. If another commit of that epoch then comes, this machine was restored with its memory and has
