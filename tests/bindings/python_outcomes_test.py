@@ -115,7 +115,8 @@ class Outcomes(DatabaseTest):
 
         def commit_and_die():
             self.db = wharf.open(self.path)
-            self.put(b"k")
+            for value in (b"1", b"2", b"k"):  # after which the log has its reserve, and zeros ahead
+                self.put(value)
             with failing_writes():
                 _, ticket.value = self.db.update_deferred(self.change)
                 os._exit(0)
@@ -124,6 +125,7 @@ class Outcomes(DatabaseTest):
         child = context.Process(target=commit_and_die)
         child.start()
         child.join()
+        self.assertEqual(child.exitcode, 0)
         with wharf.open(self.path) as self.db:
             self.put(b"other")
             self.assertRaises(wharf.OutcomeUnknownError, self.db.wait, ticket.value)
