@@ -141,6 +141,7 @@ then, so go by [the manual](../README.md#documents) for how Wharf works today. [
 | [standbys-forgetful-nodes](standbys-forgetful-nodes.md) | Hosts that come back with an old or empty disk |
 | [standbys-old-files](standbys-old-files.md) | Files from before a quorum, put back on one of its hosts |
 | [spare-relay](spare-relay.md) | A paused relay, slow links and a frozen etcd |
+| [standbys-that-stayed-out](standbys-that-stayed-out.md) | Damage under an undo, a replaced machine, and a paused spare |
 | [quorum-latency](quorum-latency.md) | Where a quorum's commit spends its time |
 | [quorum-on-real-machines](quorum-on-real-machines.md) | A quorum on three machines |
 

@@ -52,6 +52,18 @@ By reading, the same window is left beside `cluster init`, where it would cost a
 - A member of the database's group can restore from a folder, but with a usual umask cannot add a base to it.
 - `20270108T172700Z` and `08/Jan/2027:17:27:00 +0000` are refused as times. About 70 other times and bad inputs were taken rightly or refused clearly.
 
+## What 0.6.0 closed
+
+| fault | cure | the other way |
+|---|---|---|
+| The last close after a compaction left a gap | It reads the archives' status files, and keeps the log if one is behind | A word in the shared memory would not outlast the session, and a flag in the log would change the format. The price is that an abandoned archive keeps erased rows in the log, until it is forgotten |
+| `verify` passed an archive with a lost object | It lists every gap, and exits with 1 | A marker for the gaps that an archiver left would tell the two apart, but older archives have none, and the moments are gone either way |
+| A ticket or position in a gap got no nearest moments | A ticket is read with each tag that the archive has. If none fits, the error names the gaps | |
+| A moment just before SIGTERM was once refused | `timeout` sends two, and the second ended the archiver before its last round, in 1 of 12 tries. Only a second SIGINT does that now | We first suspected a history that ends with a base, which also forgot its last moments, and mended that too |
+
+The simulator's archivist now writes a status, and no longer excuses every gap after a compaction. That at once showed two archivers racing to create the file.
+If a power cut takes a *member's* only status file, its last close cannot know of the archive. Another host's archiver then fills the gap.
+
 ## Not tried
 
 Speed, databases over about 100 MB, sanitizers, https, Amazon's servers, an archive on FUSE or NFS, a full disk, clocks that are set back, power cuts of a cluster or of the S3 server,

@@ -374,15 +374,20 @@ TEST_F(Copy, GoesOnFromNewSnapshotsAndSendsNoPageThatItNeedNot) {
     std::map<CommitNumber, LogPosition> positions;
     uint64_t bytes = 0;
     int passes = 0;
+    wharf::Point sent;
     for (; !receiver.is_whole(); ++passes) {
       workload_.write(original_, 2);
-      replica::CopySender sender(pager(), replica_);
-      positions[sender.source().point.place.number] = sender.source().position;
+      std::unique_ptr<replica::CopySender> sender;
+      do {  // a handle tidies up after large work by itself
+        sent = original_.snapshot().point();
+        sender = std::make_unique<replica::CopySender>(pager(), replica_);
+      } while (sent != original_.snapshot().point());
+      positions[sender->source().point.place.number] = sender->source().position;
       replica::CopySince since{.staged_end = static_cast<PageId>(receiver.basis().staged_end)};
       if (passes != 0) since.staged = positions.at(receiver.basis().staged.place.number);
-      const uint64_t end = since.staged_end + random.below(sender.source().page_count / 4);
-      for (PageId first = 0; first <= end && first < sender.source().page_count; first = receiver.next()) {
-        const replica::CopySender::Part part = sender.read(first, since, 8000);
+      const uint64_t end = since.staged_end + random.below(sender->source().page_count / 4);
+      for (PageId first = 0; first <= end && first < sender->source().page_count; first = receiver.next()) {
+        const replica::CopySender::Part part = sender->read(first, since, 8000);
         bytes += part.bytes.size();
         receiver.take(first, part.bytes);
       }
@@ -394,7 +399,7 @@ TEST_F(Copy, GoesOnFromNewSnapshotsAndSendsNoPageThatItNeedNot) {
     Database copy = Database::open(path);
     Snapshot snapshot = copy.snapshot();
     EXPECT_EQ(workload_.state_of(snapshot), workload_.newest());
-    EXPECT_EQ(snapshot.point(), original_.snapshot().point());
+    EXPECT_EQ(snapshot.point(), sent);
     EXPECT_TRUE(check(copy).damage.empty());
     EXPECT_TRUE(fs::is_empty(home_.path()));
   }
