@@ -39,6 +39,8 @@ class PendingCommit {
   virtual bool is_batch() const { return false; }   // of quick ones
   virtual bool will_wait() const { return false; }  // for its flush
   virtual Committer& committer() = 0;               // `prepare` may change it
+  // Up to what size its staging buffer is widened, to spare it a wait for a flush. A deferred commit has no limit of its own.
+  virtual uint64_t staging_bytes_wanted() const { return queues() && !will_wait() ? UINT64_MAX : 0; }
 };
 
 // Gives the commit its place in the order, and returns where it ends: for one with no edits, the position
@@ -48,6 +50,7 @@ std::optional<LogPosition> order(PendingCommit& commit, const Deadline& deadline
 // The same for a `build` that needs no preparing. It returns false for a conflict. If its edits overflow the
 // commit, `shrink` is to make the next try smaller, or throw.
 std::optional<LogPosition> order_edits(Committer& committer, const std::function<bool(PageEditor&)>& build,
-                                       const Deadline& deadline, const std::function<void()>& shrink = {});
+                                       const Deadline& deadline, const std::function<void()>& shrink = {},
+                                       uint64_t staging_bytes_wanted = 0);
 
 }  // namespace wharf

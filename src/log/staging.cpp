@@ -123,10 +123,11 @@ void Staging::grow(uint32_t bytes) {
 }
 
 // Addresses are never taken back, so a buffer that only its last owner's records fill is not worth replacing.
-bool Staging::widen() {
+bool Staging::widen(uint64_t bytes_max) {
   const uint64_t size = end_ - begin_;
   const uint64_t segment_bytes = region_.header().segment_bytes;
-  if (pending_.front().end_offset - pending_.front().begin_offset == size || size >= 2 * segment_bytes ||
+  if (pending_.front().end_offset - pending_.front().begin_offset == size ||
+      size >= std::min(bytes_max, 2 * segment_bytes) ||
       region_->handles.staging_bytes.load() >= region_.header().segments_cap * segment_bytes / widening_share)
     return false;
   reached("staging.widen");

@@ -27,7 +27,7 @@ class Staging {
   std::optional<StagedAt> find_room(uint32_t bytes, Room room);
   LogPosition blocking() const { return pending_.front().end; }
   // Instead of waiting for that: takes a buffer of twice the size. False if it should not, or cannot.
-  bool widen();
+  bool widen(uint64_t bytes_max);
 
   // Keeps the bytes from being reused until `end` is durable.
   void keep(StagedAt at, uint32_t bytes, LogPosition end);

@@ -58,10 +58,15 @@ LogPosition Chunker::commit(Lane& lane, const std::function<void(Chunk&)>& work,
     draft.stretch(stretched = budget == 0);
     budget /= 2;
   };
-  const std::optional<LogPosition> end = order_edits(lane.committer(), build, deadline(), shrink);
+  // Waiting for room in a small staging buffer keeps flushes short for others. Alone, it only costs a sync for each chunk.
+  const uint64_t staging_bytes =
+      last_commit_ && !has_had_company_ ? pager_.log().region().header().segment_bytes / 2 : 0;
+  const std::optional<LogPosition> end =
+      order_edits(lane.committer(), build, deadline(), shrink, staging_bytes);
   last_ended_at_ = platform::now();
   room_owed_ = std::min(last_ended_at_ - built_from, room_max);
   INVARIANT(end);
+  has_had_company_ |= last_commit_ && lane.committer().number() > *last_commit_ + 1;
   last_commit_ = lane.committer().number();
   reached("txn.chunk_ordered");
   return end.value();

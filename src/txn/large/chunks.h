@@ -68,7 +68,8 @@ class Chunker {
   std::optional<CommitNumber> last_commit_;
   platform::Nanos last_ended_at_ = 0;
   platform::Nanos room_owed_ = 0;
-  bool has_company_ = false;  // whether others committed between its last two chunks
+  bool has_company_ = false;      // whether others committed between its last two chunks
+  bool has_had_company_ = false;  // or between any two
 };
 
 }  // namespace wharf::txn
