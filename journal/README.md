@@ -143,6 +143,7 @@ then, so go by [the manual](../README.md#documents) for how Wharf works today. [
 | [spare-relay](spare-relay.md) | A paused relay, slow links and a frozen etcd |
 | [standbys-that-stayed-out](standbys-that-stayed-out.md) | Damage under an undo, a replaced machine, and a paused spare |
 | [quorum-latency](quorum-latency.md) | Where a quorum's commit spends its time |
+| [standbys-and-history-targets](standbys-and-history-targets.md) | Each target of standbys, the feed, the archive and increments, with its figure |
 | [quorum-on-real-machines](quorum-on-real-machines.md) | A quorum on three machines |
 
 ## Interfaces

@@ -65,7 +65,7 @@ That run caught `session_skips_etcd` at seed 40 and `undo_to_confirmed` at seed 
 | the guard that was removed | |
 |---|---|
 | A last close, or a recovery, keeps a compacted log; a copy's late part is passed over | Caught, and kept as `compacted_close_outruns_archive`, `recovery_drops_compacted_log` and `late_part_is_taken` |
-| A second archiver syncs the first one's opening | Caught at seed 1,545, which is too slow to keep |
+| A second archiver syncs the first one's opening | Caught at seed 1,545, but it survived at a later commit |
 | The primary checks what a resumed copy counts on; a node with no history ends its session; no snapshot starts between an undo and the copy that it becomes | Survived |
 | A copy begins again when the standby's confirmed commit moves; a node that gives up its history discards its copy | Not caught in 664 seeds, when another fault ended that search |
 | The spare counts no replaced machine; files from before the quorum answer nobody | Not planted. The simulator has neither two machines of one name, nor such files |

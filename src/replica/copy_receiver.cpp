@@ -105,7 +105,6 @@ void CopyReceiver::open_files(std::span<const Part> images) {
   if (pager_ != nullptr) return;
   const Grid grid(source().page_bytes, source().segment_bytes);
   main_ = open_paced(path_of("main"), nullptr);
-  main_->give_way();
   whole_.emplace(main_->file(), std::bind_front(&PacedWriter::write, main_.get()), grid, images);
   stored_end_ = grid.first_page(images.size());
 }
