@@ -4,6 +4,10 @@
 //
 // So the resident takes up its *post* on the interrupts' core, and a second thread keeps that core awake while it
 // sleeps in the sync. That thread goes first, and the resident follows only while no other program wants the core.
+//
+// When other programs keep every core busy, none halts. But the kernel then wakes the resident among the committers, where it
+// waits out a rival's time slice after many a sync. So it *holds* the post, alone (journal/tail.md).
+//
 // All of this only saves time.
 #pragma once
 
@@ -19,10 +23,13 @@ class Post {
   explicit Post(const platform::File& log) : log_(log) {}
 
   void keep();  // before each quick flush
+  void hold();  // before each flush while the cores stay taken
   void leave() noexcept;
 
  private:
+  void find_core();
   bool is_worth_trying();
+  void take();
   std::optional<platform::Nanos> keep_awake();
 
   const platform::File& log_;
