@@ -1,5 +1,4 @@
 #include "checkpoint/courtesy.h"
-#include "base/trial.h"
 
 #include <algorithm>
 
@@ -34,7 +33,7 @@ bool Courtesy::applies(Nanos now) const {
 
 // A busy rival keeps the core for long. The sweep then works for as long, so it loses half of its time at most.
 void Courtesy::offer_core() {
-  if (until_ == 0 || trial::on('o')) return;
+  if (until_ == 0) return;
   const Nanos before = platform::now();
   if (before < next_offer_ || !applies(before)) return;
   reached("sweep.offers_core");
@@ -44,7 +43,7 @@ void Courtesy::offer_core() {
 }
 
 bool Courtesy::nap() {
-  if (until_ == 0 || trial::on('n')) return false;
+  if (until_ == 0) return false;
   const Nanos now = platform::now();
   if (next_request_ - now < nap_min || !applies(now)) return false;
   reached("sweep.spaces_requests");

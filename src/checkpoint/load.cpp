@@ -1,5 +1,4 @@
 #include "checkpoint/load.h"
-#include "base/trial.h"
 
 namespace wharf {
 namespace {
@@ -22,8 +21,6 @@ uint64_t cap_of(const Log& log) {
 uint64_t earned_window(const Log& log, uint64_t narrowest, LogPosition end) {
   const Region& region = log.region();
   const Generation first = std::min(region.header().first_generation, generation_of(end));
-  if (trial::on('w')) return UINT64_MAX;
-  if (trial::p0(0)) return trial::p0(0) << 20;
   const auto logged = static_cast<double>((generation_of(end) - first) * region.header().segment_bytes);
   const double record_bytes = logged / static_cast<double>(std::max<uint64_t>(region->log.records.get(), 1));
   const uint64_t room = uint64_t{region->segments.count.load()} * region.header().segment_bytes;
@@ -85,4 +82,3 @@ void publish_swept(const Region& region, double swept) {
 }
 
 }  // namespace wharf
-

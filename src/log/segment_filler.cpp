@@ -1,5 +1,4 @@
 #include "log/segment_filler.h"
-#include "base/trial.h"
 
 #include "base/hooks.h"
 
@@ -94,7 +93,7 @@ std::optional<platform::Nanos> SegmentFiller::step() {
   if (outlook.lead >= direct_lead_min || sometimes("segments.far_ahead")) {
     // Only under heavy load is a queue worth what it costs to end.
     if (!queue_ && region_->flush.has_resident.get() != 0) queue_.emplace(region_.errors());
-    directly = {.queue = queue_ && !trial::on('q') ? &*queue_ : nullptr};
+    directly = {.queue = queue_ ? &*queue_ : nullptr};
   }
   if (!space.try_zero(*outlook.segment, std::min(space.zeroed(*outlook.segment) + 1, segment_bytes),
                       directly))

@@ -1,5 +1,4 @@
 #include "log/segment_space.h"
-#include "base/trial.h"
 
 #include "base/hooks.h"
 #include "log/twin.h"
@@ -50,7 +49,7 @@ SegmentSpace::SegmentSpace(const Region& region, const platform::File& file, con
     : region_(region), file_(file), pool_(pool), segment_bytes_(region.header().segment_bytes) {}
 
 uint32_t SegmentSpace::step_bytes() const {
-  return std::clamp(segment_bytes_, cache_page_bytes, uint32_t(trial::p1(256) << 10));
+  return std::clamp(segment_bytes_ / zero_steps_min, cache_page_bytes, zero_step_bytes);
 }
 
 // A trim changes the word and then punches, all under its announcement. So one that changed the word before we read it is
@@ -114,7 +113,6 @@ bool SegmentSpace::try_zero(uint32_t segment, uint32_t bytes, std::optional<Dire
   if (!is_disk_tight(region_))
     caught([&] { allocate(segment, begin == 0 ? step_end : region_.header().usable_bytes); }, Errc::no_space);
   const uint32_t end = std::clamp(allocated(segment), needed, step_end);
-  trial::Span span{0, 2 * (end - begin)};
   if (!directly || !write_zeros_directly(segment, begin, end, *directly))
     write_zeros(keeper, segment, begin, end);
   reached("segments.filled");
