@@ -82,7 +82,7 @@ std::shared_ptr<Description> share_directory(const std::shared_ptr<Description>&
     return fresh;
   const std::array<uint64_t, 2> way{status.stx_mnt_id, static_cast<uint64_t>(in_child)};
   const std::pair key(&kind, checksum(bytes_of(way), fresh->identity().digest()));
-  const auto found = std::static_pointer_cast<Description>(process_object(key, nullptr));
+  auto found = std::static_pointer_cast<Description>(process_object(key, nullptr));
   if (found && found->identity() == fresh->identity() && !found->is_lost()) return found;
   process_object(key, fresh);
   return fresh;
