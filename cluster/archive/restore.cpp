@@ -6,8 +6,12 @@
 #include "ops/restore_target.h"
 #include "tree/page_use.h"
 #include "tree/space.h"
+extern const wharf::platform::File* trial_file;
 
 namespace wharf::archive {
+#ifndef TRIAL
+#define TRIAL(c) ([] { static const bool on = std::getenv("TRIAL") && std::strchr(std::getenv("TRIAL"), c); return on; }())
+#endif
 namespace {
 
 constexpr int listings_max = 3;
@@ -122,6 +126,7 @@ class Attempt {
     page_count = tree::page_count(first);
     if (page_count <= first_user_page) fail_to_fit("they leave no pages");
 
+    if (TRIAL('F')) trial_file->allocate(0, uint64_t{page_count} * manifest_.page_bytes);
     target_.meter().begin("restoring", uint64_t{page_count} * manifest_.page_bytes);
     Pipeline<std::string> parts(requests_at_once, [&](const std::string& pages) {
       put(pages);

@@ -1,9 +1,14 @@
 #include "files/paced_writer.h"
 
+#include <cstdlib>
+#include <cstring>
 #include "base/hooks.h"
 #include "wharf/error.h"
 
 namespace wharf {
+#ifndef TRIAL
+#define TRIAL(c) ([] { static const bool on = std::getenv("TRIAL") && std::strchr(std::getenv("TRIAL"), c); return on; }())
+#endif
 namespace {
 
 // Few enough to fit in a disk's own queue: pieces that wait in the kernel's are merged.
@@ -17,13 +22,14 @@ constexpr platform::Nanos pause = 450 * platform::microsecond;
 }  // namespace
 
 void PacedWriter::write(uint64_t offset, ByteSpan bytes) {
+  const uint64_t piece_bytes = TRIAL('P') ? 256 << 10 : 32 << 10;
   while (!bytes.empty()) {
     const uint64_t size = std::min<uint64_t>(bytes.size(), piece_bytes - offset % piece_bytes);
     file_.write(offset, bytes.first(size));
     unsent_.push_back({offset, size});
     offset += size;
     bytes = bytes.subspan(size);
-    if (unsent_.size() == burst_pieces || sometimes("bulk.small_burst")) send_in_background();
+    if (unsent_.size() == (TRIAL('B') ? 4 : 1) * burst_pieces || sometimes("bulk.small_burst")) send_in_background();
   }
 }
 
@@ -53,9 +59,12 @@ bool PacedWriter::disk_is_shared() {
 
 void PacedWriter::send_burst() {
   if (burst_.empty()) return;
-  if (waiter_) waiter_->await_write_back(0, burst_.back().offset + burst_.back().size);
+  if (TRIAL('N')) {
+    if (burst_.front().offset > 8 << 20) waiter_->await_write_back(0, burst_.front().offset - (8 << 20));
+  } else if (waiter_) waiter_->await_write_back(0, burst_.back().offset + burst_.back().size);
+  if (TRIAL('W')) return file_.start_write_back(0, 0);
   const bool slowly =
-      gives_way_ && (sometimes("bulk.disk_is_shared") || (burst_.size() == burst_pieces && disk_is_shared()));
+      !TRIAL('G') && gives_way_ && (sometimes("bulk.disk_is_shared") || (burst_.size() == burst_pieces && disk_is_shared()));
   for (size_t sent = 0; const Piece& piece : burst_) {
     file_.start_write_back(piece.offset, piece.size);
     if (!slowly || ++sent % pieces_between_pauses != 0) continue;

@@ -11,6 +11,7 @@
 #include "legacy/leftovers.h"
 #include "shared/deadline.h"
 
+const wharf::platform::File* trial_file;
 namespace wharf::ops {
 namespace {
 
@@ -102,6 +103,7 @@ void RestoreTarget::begin(const Geometry& geometry) {
   }
   new_.emplace(path_, sources_, platform::GivenTo::caller);
   new_->give_way();
+  trial_file = &new_->file();
   whole_.emplace(new_->file(), std::bind_front(&PendingFile::write, &*new_),
                  Grid(geometry.page_bytes, geometry.segment_bytes));
 }

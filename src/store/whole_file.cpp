@@ -5,6 +5,9 @@
 #include "store/image.h"
 
 namespace wharf {
+#ifndef TRIAL
+#define TRIAL(c) ([] { static const bool on = std::getenv("TRIAL") && std::strchr(std::getenv("TRIAL"), c); return on; }())
+#endif
 
 WholeFile::WholeFile(const platform::File& file, Write write, const Grid& grid, std::span<const Part> images)
     : WholeFile(file, std::move(write), grid) {
@@ -66,7 +69,7 @@ void WholeFile::load_image(uint32_t group) {
   image_.clear();
   image_.extend(offset_of(end) - offset_of(first));
   if (group == lines_.size()) {
-    for (PageId id = first; id != end; ++id) blank(id);
+    for (PageId id = first; id != end; ++id) TRIAL('L') ? store(page_in_image(id).data(), PageHeader{}) : blank(id);
     return;
   }
   file_.read(offset_of(first), image_.span());
@@ -74,6 +77,8 @@ void WholeFile::load_image(uint32_t group) {
 }
 
 void WholeFile::store_image() {
+  for (PageId id = first_in(*open_group_), end = id + image_.size() / grid_.page_bytes; id != end; ++id)
+    if (header_of(page_in_image(id)).id != id) blank(id);
   const uint32_t group = std::exchange(open_group_, std::nullopt).value();
   if (group == lines_.size()) lines_.emplace_back();
   Part& image = lines_[group].image;

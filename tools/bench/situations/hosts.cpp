@@ -56,7 +56,7 @@ std::shared_ptr<Hosts> Hosts::of(const Settings& settings) {
   return hosts;
 }
 
-Hosts::Hosts(const Settings& settings) : directory_(settings.directory), folder_(directory_ / "standbys") {
+Hosts::Hosts(const Settings& settings) : directory_(settings.directory), folder_(std::getenv("TRIAL_STANDBYS") ? fs::path(std::getenv("TRIAL_STANDBYS")) : directory_ / "standbys") {
   if (!settings.store.engine.starts_with("wharf")) throw std::runtime_error("only Wharf has standbys");
   for (size_t index = 0; index < addresses_.size(); ++index)
     addresses_[index] = reserve_port(port_holders_[index]);
