@@ -41,6 +41,7 @@ then, so go by [the manual](../README.md#documents) for how Wharf works today. [
 | [batched-commits](batched-commits.md) | Whether one process should apply the others' writes |
 | [several-in-one-turn](several-in-one-turn.md) | Ordering several transactions at once |
 | [turn-budget](turn-budget.md) | What is left in a turn, and what the feed adds to it |
+| [cpu-budget](cpu-budget.md) | Where the processor time of a commit and of a get goes |
 | [crowds](crowds.md) | File locks with hundreds of processes |
 
 ## The log and its flushes
@@ -54,6 +55,7 @@ then, so go by [the manual](../README.md#documents) for how Wharf works today. [
 | [page-index](page-index.md) | Finding a page's newest change through a fixed hash table |
 | [flush-cycle](flush-cycle.md) | Who flushes, and when |
 | [flush-budget](flush-budget.md) | Where a commit's wait goes, with two copies of the log |
+| [guards](guards.md) | The system calls of a flush, and a lone writer beside SQLite |
 | [gathering](gathering.md) | Sharing each flush of a slow disk |
 | [capped-disks](capped-disks.md) | Staying under a cloud volume's cap on requests |
 | [limited-writers](limited-writers.md) | Keeping one writer's I/O limit from slowing the others |
