@@ -93,6 +93,29 @@ TEST_F(Handing, APausedMemberHoldsUpNoNewcomerOfItsOwnUser) {
   expect_to_join();
 }
 
+// Linux passes no descriptor for a user who has more of them in sockets' queues than a process may open. The queue's length and
+// the limit here are those that systemd sets.
+TEST_F(HandingBetweenUsers, RequestsThatAPausedMemberLeavesInItsSocketKeepNobodyOut) {
+  const auto lengthen_queues = [] {
+    return unshare(CLONE_NEWNET) == 0 && (std::ofstream("/proc/sys/net/unix/max_dgram_qlen") << 512).flush();
+  };
+  if (!Child([&] { _exit(lengthen_queues() ? 0 : 1); }).succeeds())
+    GTEST_SKIP() << "this process cannot have a network of its own";
+  const int user = 100'000 + getpid();  // whom no other test shares
+  const auto paused = member([&] { lengthen_queues(), become_user(user), prctl(PR_SET_DUMPABLE, 1); });
+  stop(*paused);
+  as(user, [&] {
+    const File main = File::open(path_, Access::write).value();
+    for (int opens = 0; opens < 600; ++opens) Door(main, door()).knock(0);
+  });
+  const auto running = member([&] {
+    const rlimit usual{1024, 1024};
+    ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &usual), 0);
+    become_user(user);
+  });
+  as(bob, [&] { expect_to_join(); });
+}
+
 TEST_F(HandingBetweenUsers, APausedMemberIsNamedToAnotherUserWhoGetsInOnceItRuns) {
   const auto alices = member(alice);
   stop(*alices);

@@ -335,7 +335,7 @@ void Lodge::answer() {
   if (!lock || lock->l_type != F_WRLCK || static_cast<uint64_t>(lock->l_start) < Door::proof_bytes.offset)
     return;
   if (request->word != asks_for_locks) {
-    const bool with_alarm = request->files[1].number() >= 0 && alarm() >= 0;
+    const bool with_alarm = request->senders_files_max > 2 && alarm() >= 0;
     with_alarm ? send_message(reply, request->word, {memory_.number(), socket_.number(), alarm()})
                : send_message(reply, request->word, {memory_.number(), socket_.number()});
   } else if (parked_main_.number() >= 0) {

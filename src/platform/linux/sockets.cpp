@@ -18,16 +18,18 @@ extern "C" int bare_clone(int (*run)(void*), void* stack, int flags, void* argum
 namespace wharf::platform {
 namespace {
 
-// A message's word, with room for its descriptors.
+// A message's bytes, with room for its descriptors.
 struct Envelope {
-  explicit Envelope(uint64_t& word) : part{&word, sizeof word} {
-    header.msg_iov = &part;
-    header.msg_iovlen = 1;
+  explicit Envelope(Message& message)
+      : parts{{{&message.word, sizeof message.word},
+               {&message.senders_files_max, sizeof message.senders_files_max}}} {
+    header.msg_iov = parts.data();
+    header.msg_iovlen = parts.size();
     header.msg_control = control.data();
     header.msg_controllen = control.size();
   }
 
-  iovec part;
+  std::array<iovec, 2> parts;
   alignas(cmsghdr) std::array<char, CMSG_SPACE(Message::files_max * sizeof(int))> control{};
   msghdr header{};
 };
@@ -80,7 +82,8 @@ BareDescriptor::~BareDescriptor() {
 }
 
 bool send_message(int socket, uint64_t word, std::initializer_list<int> files) {
-  Envelope envelope(word);
+  Message message{.word = word, .senders_files_max = Message::files_max, .files = {}};
+  Envelope envelope(message);
   cmsghdr* const rights = CMSG_FIRSTHDR(&envelope.header);
   rights->cmsg_len = CMSG_LEN(files.size() * sizeof(int));
   rights->cmsg_level = SOL_SOCKET;
@@ -92,7 +95,7 @@ bool send_message(int socket, uint64_t word, std::initializer_list<int> files) {
 
 std::optional<Message> receive_message(int socket) {
   Message message;
-  Envelope envelope(message.word);
+  Envelope envelope(message);
   if (syscall(SYS_recvmsg, socket, &envelope.header, MSG_DONTWAIT | MSG_CMSG_CLOEXEC) < 0)
     return std::nullopt;
   const cmsghdr* const rights = CMSG_FIRSTHDR(&envelope.header);

@@ -34,6 +34,7 @@ struct Message {
   static constexpr size_t files_max = 4;  // even, or the kernel would find room for one more
 
   uint64_t word = 0;
+  uint8_t senders_files_max = 2;  // it follows the word, except from releases that had room for only two
   std::array<BareDescriptor, files_max> files;
   bool lost_files = false;  // it had too many, or this process may open no more
 };

@@ -12,7 +12,8 @@ namespace wharf::platform {
   const std::string cause = concat("cannot ", action, ": ", std::generic_category().message(error));
   if (error == ENOSPC || error == EDQUOT) fail(Errc::no_space, path, cause, "; free some disk space");
   if (error == EFBIG) fail(Errc::no_space, path, cause, "; raise the file-size limit (ulimit -f)");
-  if (error == EMFILE) fail(Errc::io, path, cause, "; raise the limit on open files (ulimit -n)");
+  if (error == EMFILE || error == ETOOMANYREFS)
+    fail(Errc::io, path, cause, "; raise the limit on open files (ulimit -n)");
   fail(Errc::io, path, cause);
 }
 
