@@ -179,6 +179,11 @@ class Sql(DatabaseTest):
         self.db.table("T")
         self.assertIn("cannot tell", self.sql("select * from t", status=2))
 
+    def test_a_pragma_cannot_change_the_encoding_in_which_keys_are_searched(self) -> None:
+        self.db.update(lambda txn: txn.put(txn.create_table("plain"), b"key", b"value"))
+        query = "pragma encoding = 'UTF-16'; select * from plain where key = 'key'"
+        self.assertEqual(self.sql(query, "--no-header"), "key\tvalue\n")
+
 
 if __name__ == "__main__":
     unittest.main()

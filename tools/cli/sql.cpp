@@ -79,6 +79,8 @@ Exit sql(const Program& program, const Arguments& given) {
     throw Error(result == SQLITE_ERROR ? Errc::invalid_argument : Errc::io, escaped(sqlite3_errmsg(opened)));
   };
   check(status);
+  // Once a database has had a table, no pragma changes its encoding. Keys are searched and sorted as UTF-8.
+  check(sqlite3_exec(opened, "create table t(x); drop table t", nullptr, nullptr, nullptr));
   add_sql_tables(opened, source);
   sqlite3_progress_handler(
       opened, 1000, [](void* /*none*/) { return stop_requested() ? 1 : 0; }, nullptr);
