@@ -7,6 +7,8 @@ namespace {
 
 constexpr std::chrono::milliseconds first_wait{2};  // enough for a number, or for a name in /etc/hosts
 
+}  // namespace
+
 // The thread is detached, since nothing can interrupt a look-up.
 std::future<std::vector<Endpoint>> start_look_up(const std::string& address) try {
   std::packaged_task<std::vector<Endpoint>()> task([address] { return look_up(address); });
@@ -14,10 +16,11 @@ std::future<std::vector<Endpoint>> start_look_up(const std::string& address) try
   std::thread(std::move(task)).detach();
   return answer;
 } catch (const std::system_error& error) {
-  throw Refused("cannot start a thread to look it up: " + std::string(error.what()));
+  std::promise<std::vector<Endpoint>> failure;
+  failure.set_exception(
+      std::make_exception_ptr(Refused("cannot start a thread to look it up: " + std::string(error.what()))));
+  return failure.get_future();
 }
-
-}  // namespace
 
 std::optional<Descriptor> Dialer::dial(const std::string& address) {
   Entry& entry = entries_[address];

@@ -8,6 +8,9 @@
 
 namespace wharf::cluster {
 
+// Calls look_up on a thread of its own. The answer holds any failure.
+std::future<std::vector<Endpoint>> start_look_up(const std::string& address);
+
 class Dialer {
  public:
   // None while the address is being looked up. Each call tries the next of the places that it stands for, and after

@@ -14,6 +14,7 @@ using Json = nlohmann::json;
 constexpr size_t reply_bytes_max = 1 << 20;
 constexpr size_t quoted_bytes_max = 200;
 constexpr std::chrono::milliseconds repeat_gap{100};
+constexpr std::chrono::minutes look_up_time_max{1};
 
 std::string recode(decltype(EVP_EncodeBlock) code, const std::string& from) {
   std::string to(2 * from.size() + 4, '\0');
@@ -74,6 +75,10 @@ size_t collect(char* bytes, size_t /*one*/, size_t size, void* reply) {
   return size;
 }
 
+int refuse_look_up(void* /*resolver*/, void* /*reserved*/, void* /*given*/) {
+  return 1;
+}
+
 void require(CURLMcode result) {
   if (result != CURLM_OK)
     throw std::runtime_error(std::string("libcurl failed: ") + curl_multi_strerror(result));
@@ -97,6 +102,7 @@ Etcd::Etcd(EtcdOptions options, const std::string& database)
   for (const std::string& url : options_.endpoints) {
     if (!url.starts_with("http://") && !url.starts_with("https://"))
       throw Refused("etcd's URL '" + url + "' starts with neither http:// nor https://");
+    hosts_.emplace_back(url);
   }
   CURL* easy = easy_.get();
   set(easy, CURLOPT_NOSIGNAL, 1L);
@@ -109,7 +115,7 @@ Etcd::Etcd(EtcdOptions options, const std::string& database)
   if (!options_.key_file.empty()) set(easy, CURLOPT_SSLKEY, options_.key_file.c_str());
 }
 
-Etcd::Attempt::Attempt(const Etcd& etcd, size_t to_endpoint)
+Etcd::Attempt::Attempt(Etcd& etcd, size_t to_endpoint)
     : multi(etcd.multi_.get()),
       endpoint(to_endpoint % etcd.options_.endpoints.size()),
       easy(curl_easy_duphandle(etcd.easy_.get()), curl_easy_cleanup) {
@@ -118,14 +124,24 @@ Etcd::Attempt::Attempt(const Etcd& etcd, size_t to_endpoint)
   set(easy.get(), CURLOPT_URL, (url + (url.ends_with('/') ? "" : "/") + "v3/kv/txn").c_str());
   set(easy.get(), CURLOPT_COPYPOSTFIELDS, etcd.transaction_.c_str());
   set(easy.get(), CURLOPT_WRITEDATA, &reply);
+  if (UrlHost& host = etcd.hosts_[endpoint]; host.is_a_name()) {
+    if (const std::string& known = host.rule(); !known.empty())
+      rule.reset(curl_slist_append(nullptr, known.c_str()));
+    set(easy.get(), CURLOPT_RESOLVE, rule.get());
+    set(easy.get(), CURLOPT_RESOLVER_START_FUNCTION, refuse_look_up);
+  }
   require(curl_multi_add_handle(multi, easy.get()));
 }
 
+// A relay has no link before its first request, so that one may wait for a look-up.
 void Etcd::start(const EtcdRequest& request) {
-  post(transaction_for(request, key_));
+  post(transaction_for(request, key_), transaction_.empty() ? Clock::now() + options_.timeout : Clock::now());
 }
 
-void Etcd::post(std::string transaction) {
+// Every endpoint is looked up, so that the others are known if this one fails together with the name server.
+void Etcd::post(std::string transaction, Clock::time_point awaits_look_up_until) {
+  for (UrlHost& host : hosts_) host.refresh();
+  hosts_[endpoint_ % hosts_.size()].await_first_answer(awaits_look_up_until);
   transaction_ = std::move(transaction);
   attempts_.emplace_back(*this, endpoint_);
   repeat_at_ = Clock::now() + repeat_gap;
@@ -203,7 +219,7 @@ void Etcd::remove() {
 }
 
 EtcdAnswer Etcd::ask(std::string transaction) {
-  post(std::move(transaction));
+  post(std::move(transaction), Clock::now() + look_up_time_max);
   repeat_at_ =
       Clock::time_point::max();  // the operator must be told truly whether it was this change that was stored
   for (;; wait({}, options_.timeout)) {

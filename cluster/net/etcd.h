@@ -8,6 +8,7 @@
 #include <list>
 #include <memory>
 
+#include "net/url_host.h"
 #include "protocol/context.h"
 
 namespace wharf::cluster {
@@ -53,7 +54,7 @@ class Etcd {
 
   // One sending of the request.
   struct Attempt {
-    Attempt(const Etcd& etcd, size_t to_endpoint);
+    Attempt(Etcd& etcd, size_t to_endpoint);
     Attempt(const Attempt&) = delete;
     Attempt& operator=(const Attempt&) = delete;
     ~Attempt() { curl_multi_remove_handle(multi, easy.get()); }
@@ -61,10 +62,11 @@ class Etcd {
     CURLM* multi;
     size_t endpoint;
     std::string reply;
+    std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> rule{nullptr, curl_slist_free_all};
     Easy easy;
   };
 
-  void post(std::string transaction);
+  void post(std::string transaction, Clock::time_point awaits_look_up_until);
   EtcdAnswer ask(std::string transaction);
   EtcdAnswer ask_each();
   bool store(const Record& record, uint64_t revision);
@@ -72,6 +74,7 @@ class Etcd {
 
   EtcdOptions options_;
   std::string key_;
+  std::vector<UrlHost> hosts_;  // one for each endpoint
   size_t endpoint_ = 0;
   std::string transaction_;
   std::unique_ptr<CURLM, decltype(&curl_multi_cleanup)> multi_;

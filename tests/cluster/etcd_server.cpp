@@ -37,8 +37,8 @@ Certificate::Certificate() {
   // It has no common name, since etcd's gateway refuses a client whose certificate has one.
   wharf::test::Process openssl([&] {
     execute({"openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-noenc",
-             "-subj", "/O=test", "-addext", "subjectAltName=IP:127.0.0.1", "-keyout", key_file(), "-out",
-             file()});
+             "-subj", "/O=test", "-addext", "subjectAltName=IP:127.0.0.1,DNS:etcd.test", "-keyout",
+             key_file(), "-out", file()});
   });
   openssl.join();
   if (!openssl.has_succeeded()) throw std::runtime_error("openssl " + openssl.ending());

@@ -1,5 +1,32 @@
+#include <dlfcn.h>
+#include <netdb.h>
+
+#include <atomic>
+#include <thread>
+
 #include "etcd_server.h"
 #include "refusals.h"
+
+namespace {
+
+std::atomic<bool> name_server_is_silent;
+std::atomic<int> look_ups_begun, look_ups_ended;
+
+}  // namespace
+
+// In place of the C library's. "etcd.test" stands for this host, by a name server that can stay silent for 20 s.
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" int getaddrinfo(const char* name, const char* service, const addrinfo* hints, addrinfo** found) {
+  if (name != nullptr && std::string_view(name) == "etcd.test") {
+    ++look_ups_begun;
+    for (int naps = 0; name_server_is_silent && naps < 2000; ++naps)
+      std::this_thread::sleep_for(std::chrono::milliseconds(10));
+    ++look_ups_ended;
+    name = "127.0.0.1";
+  }
+  return reinterpret_cast<decltype(&getaddrinfo)>(dlsym(RTLD_NEXT, "getaddrinfo"))(name, service, hints,
+                                                                                   found);
+}
 
 namespace wharf::cluster::test {
 namespace {
@@ -58,12 +85,44 @@ TEST(Etcd, ARelayDoesNotWaitOutAFrozenMember) {
   EXPECT_TRUE(etcd.read().record == founded());  // from the member that answered
 }
 
+// The loop that calls these also carries every commit to the standbys.
+TEST(Etcd, ARelayDoesNotWaitOutASilentNameServerAndUsesItsLateAnswer) {
+  const EtcdServer server;
+  Etcd(server.options(), "yard").create(founded());
+  const std::string& url = server.options().endpoints.front();
+  const std::string by_name = "http://etcd.test" + url.substr(url.rfind(':'));
+  Etcd etcd({.endpoints = {by_name}, .timeout = std::chrono::milliseconds(200)}, "yard");
+  const auto ask = [&] {
+    etcd.start({});
+    std::optional<EtcdAnswer> answer;
+    await("an answer", [&] { return (answer = etcd.take_answer()).has_value(); });
+    return answer.value();
+  };
+  look_ups_begun = look_ups_ended = 0;
+  name_server_is_silent = true;
+  for (int requests = 0; requests < 3; ++requests) {
+    EXPECT_THAT(ask().failure, HasSubstr(by_name));
+    ASSERT_EQ(look_ups_ended, 0);
+  }
+  name_server_is_silent = false;
+  await("the record", [&] { return ask().stored.has_value(); });
+  EXPECT_EQ(look_ups_begun, 1);
+  EXPECT_TRUE(Etcd({.endpoints = {by_name}, .timeout = server.options().timeout}, "yard").find());
+}
+
 TEST(Etcd, HttpsChecksBothSides) {
   const Certificate certificate;
   const Certificate other;
   const EtcdServer server(&certificate);
   Etcd(server.options(), "yard").create(founded());
   EXPECT_TRUE(Etcd(server.options(), "yard").read().record == founded());
+
+  EtcdOptions by_name = server.options();
+  std::string& url = by_name.endpoints.front();
+  url = "https://etcd.test" + url.substr(url.rfind(':'));
+  EXPECT_TRUE(Etcd(by_name, "yard").find());
+  url = "https://localhost" + url.substr(url.rfind(':'));  // which is not in the certificate
+  EXPECT_THAT(refusal_of([&] { Etcd(by_name, "yard").read(); }), HasSubstr("SSL"));
 
   EtcdOptions distrustful = server.options();
   distrustful.authority_file = other.file();

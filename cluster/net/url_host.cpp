@@ -1,0 +1,68 @@
+#include "net/url_host.h"
+
+#include <arpa/inet.h>
+#include <curl/curl.h>
+#include <netdb.h>
+
+#include <array>
+#include <memory>
+
+#include "net/dialer.h"
+
+namespace wharf::cluster {
+namespace {
+
+constexpr std::chrono::seconds answer_lasts{10};
+
+std::string part_of(const std::string& url, CURLUPart part) {
+  const std::unique_ptr<CURLU, decltype(&curl_url_cleanup)> parsed(curl_url(), curl_url_cleanup);
+  char* text = nullptr;
+  CURLUcode result = curl_url_set(parsed.get(), CURLUPART_URL, url.c_str(), 0);
+  if (result == CURLUE_OK) result = curl_url_get(parsed.get(), part, &text, CURLU_DEFAULT_PORT);
+  if (result != CURLUE_OK) throw Refused("'" + url + "' is no URL: " + curl_url_strerror(result));
+  return std::unique_ptr<char, decltype(&curl_free)>(text, curl_free).get();
+}
+
+std::string numbers_of(const std::vector<Endpoint>& endpoints) {
+  std::string numbers;
+  for (const Endpoint& endpoint : endpoints) {
+    std::array<char, NI_MAXHOST> number{};
+    if (getnameinfo(reinterpret_cast<const sockaddr*>(&endpoint.place), endpoint.size, number.data(),
+                    number.size(), nullptr, 0, NI_NUMERICHOST) == 0)
+      numbers.append(numbers.empty() ? "" : ",").append(number.data());
+  }
+  return numbers;
+}
+
+}  // namespace
+
+UrlHost::UrlHost(const std::string& url) {
+  const std::string host = part_of(url, CURLUPART_HOST);
+  if (in_addr number{}; !host.starts_with('[') && inet_pton(AF_INET, host.c_str(), &number) != 1)
+    address_ = host + ":" + part_of(url, CURLUPART_PORT);
+}
+
+void UrlHost::refresh() {
+  take_answer();
+  if (is_a_name() && !answer_.valid() && (rule_.empty() || Clock::now() >= stale_at_))
+    answer_ = start_look_up(address_);
+}
+
+void UrlHost::await_first_answer(Clock::time_point until) const {
+  if (rule_.empty() && answer_.valid()) answer_.wait_until(until);
+}
+
+const std::string& UrlHost::rule() {
+  take_answer();
+  return rule_;
+}
+
+void UrlHost::take_answer() try {
+  if (!answer_.valid() || answer_.wait_for(Clock::duration()) != std::future_status::ready) return;
+  stale_at_ = Clock::now() + answer_lasts;
+  rule_ = address_ + ":" + numbers_of(answer_.get());
+} catch (const Refused&) {
+  // An older answer outlasts a name server that fails. With none, each request says that the name was not resolved.
+}
+
+}  // namespace wharf::cluster

@@ -1,0 +1,34 @@
+// Looks up a URL's host in libcurl's place. Once libcurl has begun a look-up, it waits for the end of that whenever a transfer
+// times out or is removed. A silent name server would so stop the relay's loop, and with it every commit.
+#pragma once
+
+#include <chrono>
+#include <future>
+
+#include "net/sockets.h"
+
+namespace wharf::cluster {
+
+class UrlHost {
+ public:
+  using Clock = std::chrono::steady_clock;
+
+  explicit UrlHost(const std::string& url);  // throws Refused
+
+  bool is_a_name() const { return !address_.empty(); }
+  // Begins a look-up, unless one is under way or the last answer is recent.
+  void refresh();
+  void await_first_answer(Clock::time_point until) const;
+  // The last answer, as CURLOPT_RESOLVE takes it. Empty if there has been none.
+  const std::string& rule();
+
+ private:
+  void take_answer();
+
+  std::string address_;
+  std::future<std::vector<Endpoint>> answer_;
+  std::string rule_;
+  Clock::time_point stale_at_;
+};
+
+}  // namespace wharf::cluster
