@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <openssl/sha.h>
 
+#include <algorithm>
 #include <mutex>
 #include <pugixml.hpp>
 
@@ -22,6 +23,11 @@ constexpr Nanos grace_after_interruption =
     3 * platform::second;  // for each request, so that a stop can finish its work
 constexpr size_t quoted_bytes_max = 200;
 
+// Each attempt is signed anew, with the time and the credentials of that moment. A new bucket is redirected until its name has spread.
+constexpr std::array passing_codes{"ExpiredToken",         "IncompleteBody",           "OperationAborted",
+                                   "RequestTimeout",       "RequestTimeTooSkewed",     "TemporaryRedirect",
+                                   "TokenRefreshRequired", "XAmzContentSHA256Mismatch"};
+
 struct Request {
   const char* method;
   std::string name{};
@@ -36,8 +42,8 @@ struct Reply {
   std::string trouble{};
 
   bool may_pass() const {
-    return status == 0 || status == 408 || status == 429 || status >= 500 || code == "RequestTimeout" ||
-           code == "OperationAborted" || code == "XAmzContentSHA256Mismatch";
+    return status == 0 || status == 408 || status == 429 || status >= 500 ||
+           std::ranges::count(passing_codes, code) != 0;
   }
 };
 
@@ -65,14 +71,14 @@ class Connection {
     if (!easy_) throw std::bad_alloc();
   }
 
-  Reply send(const Request& request) {
+  Reply send(const Request& request, const Credentials& credentials) {
     curl_easy_reset(easy_.get());
     headers_.reset();
     reply_ = {};
     has_all_headers_ = false;
     began_ = platform::now();
     describe(request);
-    sign(request);
+    sign(request, credentials);
     set(CURLOPT_HTTPHEADER, headers_.get());
     listen();
     const CURLcode result = curl_easy_perform(easy_.get());
@@ -110,8 +116,7 @@ class Connection {
     add_header("Content-Type: application/octet-stream");
   }
 
-  void sign(const Request& request) {
-    const Credentials credentials = settings_.credentials();
+  void sign(const Request& request, const Credentials& credentials) {
     set(CURLOPT_AWS_SIGV4, ("aws:amz:" + settings_.region + ":s3").c_str());
     set(CURLOPT_USERNAME, credentials.key_id.c_str());
     set(CURLOPT_PASSWORD, credentials.secret.c_str());
@@ -162,6 +167,8 @@ class Connection {
     if (!reply_.code.empty())
       reply_.trouble +=
           concat(" ", reply_.code, ": ", error.child_value("Message")).substr(0, quoted_bytes_max);
+    if (const pugi::xml_node endpoint = error.child("Endpoint"))
+      reply_.trouble += concat(" It names ", endpoint.child_value()).substr(0, quoted_bytes_max);
   }
 
   const S3Settings& settings_;
@@ -244,16 +251,17 @@ class Bucket final : public Store {
     if (idle_.empty()) idle_.push_back(std::make_unique<Connection>(settings_, interrupted_));
     std::unique_ptr<Connection> connection = std::move(idle_.back());
     idle_.pop_back();
+    const Credentials credentials = settings_.renew_credentials();
     lock.unlock();
-    Reply reply = connection->send(request);
+    Reply reply = connection->send(request, credentials);
     lock.lock();
     idle_.push_back(std::move(connection));
     return reply;
   }
 
-  const S3Settings settings_;
+  S3Settings settings_;
   const std::function<bool()> interrupted_;
-  std::mutex mutex_;
+  std::mutex mutex_;  // for the credentials and `idle_`
   std::vector<std::unique_ptr<Connection>> idle_;
 };
 

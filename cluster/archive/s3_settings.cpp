@@ -68,10 +68,10 @@ S3Settings::S3Settings(const StoreOptions& options)
   require(is_made_of(region, "-_"), "has a region that is not like eu-west-1; check AWS_REGION");
   attempts = cli::parse_whole(first_set({"AWS_MAX_ATTEMPTS"}, std::to_string(attempts)), 10).value_or(0);
   require(attempts != 0, "needs AWS_MAX_ATTEMPTS to be 1 or more");
-  credentials();
+  renew_credentials();
 }
 
-Credentials S3Settings::credentials() const {
+Credentials S3Settings::renew_credentials() {
   Credentials found = from_environment_;
   if (found.key_id.empty()) {
     found = {};
@@ -86,12 +86,13 @@ Credentials S3Settings::credentials() const {
       if (key == "aws_session_token") found.session_token = value;
     }
   }
-  if (found.key_id.empty() || found.secret.empty()) {
+  if (!found.key_id.empty() && !found.secret.empty()) last_ = found;
+  if (last_.key_id.empty()) {
     fail(Errc::invalid_argument, place,
          "needs credentials; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or put them under [", profile_,
          "] in ", credentials_file_);
   }
-  return found;
+  return last_;
 }
 
 }  // namespace wharf::archive

@@ -16,8 +16,9 @@ struct Credentials {
 struct S3Settings {
   explicit S3Settings(const StoreOptions& options);
 
-  // The file is read each time, so that whoever renews short-lived credentials need not restart the archiver.
-  Credentials credentials() const;
+  // The file is read each time, so that whoever renews short-lived credentials need not restart the archiver. While it
+  // has none, as when it is being rewritten, the last ones serve.
+  Credentials renew_credentials();
 
   std::string place;
   std::string endpoint;
@@ -29,6 +30,7 @@ struct S3Settings {
 
  private:
   Credentials from_environment_;
+  Credentials last_;
   std::string credentials_file_;
   std::string profile_;
 };
