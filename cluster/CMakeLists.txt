@@ -10,7 +10,7 @@ find_package(Threads REQUIRED)
 file(GLOB net_sources CONFIGURE_DEPENDS net/*.cpp)
 add_library(wharf_cluster_net STATIC ${net_sources})
 target_link_libraries(wharf_cluster_net PUBLIC wharf_cluster_protocol CURL::libcurl OpenSSL::SSL Threads::Threads
-                                        PRIVATE nlohmann_json::nlohmann_json)
+                                        PRIVATE wharf nlohmann_json::nlohmann_json)
 
 find_package(CLI11 REQUIRED)
 find_package(fmt REQUIRED)

@@ -50,7 +50,8 @@ short events_of(const Descriptor& socket, Time timeout) {
 
 Desk::Desk(const Home& home)
     : directory_(open_directory(home), "open " + home.directory().string()), listener_(local_socket()) {
-  home.remove(socket_name);
+  unlinkat(directory_.number(), socket_name,
+           0);  // with no sync, since commits may await this start. Or else bind fails
   const sockaddr_un address = address_in(directory_);
   if (bind(listener_.number(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0 ||
       fchmodat(directory_.number(), socket_name, 0666, 0) != 0 || listen(listener_.number(), SOMAXCONN) != 0)

@@ -7,6 +7,7 @@
 
 #include <array>
 
+#include "platform/path.h"
 #include "protocol/record.h"
 
 namespace wharf::cluster {
@@ -49,8 +50,11 @@ bool Home::try_lock() {
   struct stat status {};
   // One of root's would keep out the relay that the database's owner starts later.
   if (geteuid() == 0 && stat(database_.c_str(), &status) == 0) check_is_own(database_, status);
-  if (mkdir(directory_.c_str(), 0755) != 0 && errno != EEXIST)
+  if (mkdir(directory_.c_str(), 0755) == 0) {
+    platform::sync_directory_of(directory_.string());
+  } else if (errno != EEXIST) {
     refuse_with_errno("make " + directory_.string());
+  }
   Descriptor directory(open(directory_.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC),
                        "open " + directory_.string());
   if (fstat(directory.number(), &status) != 0) refuse_with_errno("look at " + directory_.string());
@@ -87,9 +91,12 @@ void Home::replace(const std::string& name, std::string_view bytes) const {
 
 bool Home::remove(const std::string& name) const {
   const fs::path path = directory_ / name;
-  if (unlink(path.c_str()) == 0) return true;
-  if (errno != ENOENT) refuse_with_errno("remove " + path.string());
-  return false;
+  if (unlink(path.c_str()) != 0) {
+    if (errno != ENOENT) refuse_with_errno("remove " + path.string());
+    return false;
+  }
+  platform::sync_directory_of(path.string());
+  return true;
 }
 
 std::map<Name, std::string> Home::standbys() const {

@@ -9,7 +9,7 @@
 
 namespace wharf::cluster {
 
-// Everything here throws Refused.
+// Everything here throws Refused, or Error if a directory cannot be synced.
 class Home {
  public:
   // The database need not exist.
@@ -24,7 +24,7 @@ class Home {
 
   std::optional<std::string> read(const std::string& name) const;
   void replace(const std::string& name, std::string_view bytes) const;  // in one durable step
-  bool remove(const std::string& name) const;                           // false if there was none
+  bool remove(const std::string& name) const;                           // durably. False if there was none
 
   // Each standby's address, by its name.
   std::map<Name, std::string> standbys() const;

@@ -31,6 +31,8 @@ class Program {
     if (id_ < 0) refuse_with_errno("start " + words.front());
     setpgid(id_, id_);  // in both, since either may come first
     if (id_ != 0) return;
+    // The command ignores these for its own sake, and an exec would leave them ignored.
+    for (const int ignored : {SIGPIPE, SIGXFSZ}) std::signal(ignored, SIG_DFL);
     if (prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == parent)
       execvp(arguments.front(), arguments.data());
     std::fprintf(stderr, "wharf cluster: cannot run %s: %s\n", arguments.front(),

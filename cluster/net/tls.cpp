@@ -6,6 +6,8 @@
 #include <openssl/ssl.h>
 #include <unistd.h>
 
+#include "platform/path.h"
+
 namespace wharf::cluster {
 namespace {
 
@@ -69,8 +71,12 @@ void create_key_file(const std::string& path) {
   line.back() = '\n';
   const std::string attempt = "create the key file " + path;
   const Descriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600), attempt);
-  if (write(file.number(), line.data(), line.size()) != std::ssize(line) || fsync(file.number()) != 0)
+  errno = ENOSPC;  // what a short write means
+  if (write(file.number(), line.data(), line.size()) != std::ssize(line) || fsync(file.number()) != 0) {
+    unlink(path.c_str());  // or the next attempt would be refused, and told to use this key
     refuse_with_errno(attempt);
+  }
+  platform::sync_directory_of(path);
 }
 
 Key read_key_file(const std::string& path) {

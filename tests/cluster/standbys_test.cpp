@@ -427,5 +427,11 @@ TEST_F(Copy, ADamagedPartIsRefusedAndAnotherFileIsNeverReplaced) {
   EXPECT_EQ(fs::file_size(directory_.file("taken")), 9U);
 }
 
+// A pipeline such as `while :; do echo; done | head` ends only by SIGPIPE.
+TEST_F(Standbys, AProgramThatIsRunIgnoresNoSignalJustBecauseTheCommandDoes) {
+  a_.expect_command({"run", "--", "sh", "-c", "kill -PIPE $$"}, 128 + SIGPIPE, "");
+  a_.expect_command({"run", "--", "sh", "-c", "ulimit -c 0; kill -XFSZ $$"}, 128 + SIGXFSZ, "");
+}
+
 }  // namespace
 }  // namespace wharf::cluster::test
