@@ -26,6 +26,17 @@ void dead_remover(Plan& plan) {
                  {.step = "close.before_removal"}};
 }
 
+// Two sleeping removers drive an empty log to its third name. The next session takes the first again, and the power fails.
+void cut_after_renaming(Plan& plan) {
+  cast(plan, {3, 2, 20}, {{reopen, 1}});
+  plan.script = {{.step = "close.before_removal", .fault = Fault::pause},
+                 {.step = "open.passes_remover"},
+                 {.step = "close.before_removal", .fault = Fault::pause},
+                 {.step = "open.passes_remover"},
+                 {.step = "open.recovering", .fault = Fault::kill_all},
+                 {.step = "open.recovering", .fault = Fault::cut_power}};
+}
+
 // A session begins on a full disk, so it has no note. Its only member sleeps while a stranger knocks.
 void stranger_without_note(Plan& plan) {
   cast(plan, {2, 4, 10}, {{read, 2}, {reopen, 1}});
@@ -40,6 +51,7 @@ void stranger_without_note(Plan& plan) {
 
 Scenarios naming_scenarios() {
   return {{"dead-renamer", dead_renamer},
+          {"cut-after-renaming", cut_after_renaming},
           {"dead-remover", dead_remover},
           {"stranger-without-note", stranger_without_note}};
 }
