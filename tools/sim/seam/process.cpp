@@ -68,7 +68,10 @@ void reached(const char* step) {
   World& world = World::current();
   world.trace("  ", step);
   // A process that is attached already is opening the standby.
-  if (step == recovery_step && !world.scheduler.process().attached) world.history.begin_epoch();
+  if (step == recovery_step && !world.scheduler.process().attached) {
+    world.history.begin_epoch();
+    world.recovered_at = world.now();
+  }
   if (std::string_view(step) == "open.recovered" && !world.scheduler.process().attached) {
     const sim::StoredFile* const memory = world.memory_of(world.scheduler.process());
     if (memory != nullptr && !world.history.note_recovered_end(sim::head_of_log(*memory)))

@@ -18,6 +18,11 @@ class Archivist {
   void archive(Database& database);
   // If so, a last close may leave the log.
   bool may_have_log_kept() const { return requests_revoked_ != requests_begun_; }
+  // A copy of the files brings its own setting back.
+  void put_back(bool may_have_log_kept) {
+    requests_revoked_ = requests_begun_;
+    requests_ended_ = requests_begun_ += may_have_log_kept ? 1 : 0;
+  }
 
  private:
   using Pages = std::map<PageId, std::string>;  // their bodies

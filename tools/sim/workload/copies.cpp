@@ -42,7 +42,8 @@ void FileCopies::take_or_put_back() {
   put_back(copies_.emplace_back(Copy{.files = copy_files(world_, database_path),
                                      .epoch = world_.history.epoch(),
                                      .durable = world_.history.durable(),
-                                     .rotting_copy = world_.log_rot.rotting_copy()}));
+                                     .rotting_copy = world_.log_rot.rotting_copy(),
+                                     .may_have_log_kept = world_.archivist.may_have_log_kept()}));
 }
 
 void FileCopies::put_back(const Copy& copy) {
@@ -51,6 +52,7 @@ void FileCopies::put_back(const Copy& copy) {
   replace_files(world_, database_path, copy.files);
   world_.live_blocks = {};
   world_.log_rot.put_back(copy.rotting_copy);
+  world_.archivist.put_back(copy.may_have_log_kept);
   world_.history.begin_epoch_after(copy.epoch, copy.durable);
 }
 

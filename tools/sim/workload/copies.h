@@ -33,6 +33,7 @@ class FileCopies {
     size_t epoch;  // the last that wrote to them
     Position durable;
     uint32_t rotting_copy;  // of their log
+    bool may_have_log_kept;
   };
 
   void put_back(const Copy& copy);

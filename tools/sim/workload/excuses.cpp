@@ -22,6 +22,12 @@ bool onlooker_met_unstored_bytes(const World& world, const Error& error) {
           text.ends_with("failure of sync"));
 }
 
+// A failed call can put the log in doubt. Only a checkpoint and a new generation get past that, and those need room.
+bool full_disk_keeps_log_in_doubt(const World& world, const Error& error, const Attempt& attempt) {
+  return std::string_view(error.what()).find("the log before it may be damaged") != std::string_view::npos &&
+         world.injector.disk_full_since(attempt.start) && world.injector.io_error_since(world.recovered_at);
+}
+
 // Only a call that writes, on a handle that came once the compaction had found itself alone, and only if someone
 // needed a checkpoint or more room meanwhile.
 bool held_up_by_truncate(const World& world, const Attempt& attempt) {
@@ -50,7 +56,8 @@ bool excused(const World& world, const Error& error, const Attempt& attempt) {
       if (attempt.asks_about_what_was_seen &&
           std::string_view(error.what()).find("no longer known") != std::string_view::npos)
         return injector.disk_full_since(1) || injector.has_had_io_error();
-      return may_time_out(world, attempt) || interrupted;
+      return may_time_out(world, attempt) || interrupted ||
+             full_disk_keeps_log_in_doubt(world, error, attempt);
     case Errc::interrupted:
       return interrupted;
     case Errc::conflict:
