@@ -342,7 +342,8 @@ test_columns() {
   { printf 'Ships in port,,\n\n' && cat clean.csv && printf ',,\n\n'; } >titled
   sed '3!s/$/,/' clean.csv | head -c -1 >spare-column
   sed '1,3{s/,/, /2;s/,/, /}' clean.csv >spaced
-  for file in spaced marked wide semicolons tabbed titled spare-column; do
+  iconv -f utf-8 -t utf-32 clean.csv >wider
+  for file in spaced marked wide wider semicolons tabbed titled spare-column; do
     wharf load db $file --table $file --key name
     cmp <(wharf scan db $file) <(wharf scan db ships)
   done
@@ -350,11 +351,21 @@ test_columns() {
   exits 2 'line 2: it is not UTF-8' wharf load db latin --table latin --key name
   wharf load db latin --table latin --key name --encoding windows-1252 --bulk
   cmp <(wharf scan db latin) <(wharf scan db ships)
+  wharf load db marked --table overruled --key name --encoding windows-1252
+  cmp <(wharf scan db overruled) <(wharf scan db ships)
+
+  # Headings that were wrapped in their cells, before the key's and after it.
+  printf '"Weight\n(kg)",id\r\n5,1\r\n' | wharf load db --table wrapped --key id
+  prints '{"Weight\n(kg)":"5","id":"1"}' wharf get db wrapped 1
+  printf '"Sorted by\nid\nalone";\r\nid;"Weight,\n\nnet"\r\n2;5\r\n' | wharf load db --table wrapped --key id
+  prints '{"id":"2","Weight,\n\nnet":"5"}' wharf get db wrapped 2
 
   refused() { exits 2 "$1" wharf load db --table refused --key id "${@:3}" < <(printf %b "$2"); }
   refused 'line 3: the row has 3 fields, but the header has 2' 'id,v\n1,a\n2,b,c\n'
   refused 'line 3: this key has several values' 'id,v\n1,a\n1,b\n'
   refused 'the row from line 2 has a quote that is never closed' 'id,v\n1,"a\n2,b\n'
+  refused 'the header from line 1 has a quote that is not closed' '"v\nw,id\na,1\n'
+  exits 2 'line 1000: the header from line 1' wharf load db --table refused --key id < <(echo '"' && yes)
   refused 'line 2: the row has nothing under "id"' 'id,v\n,a\n'
   refused 'line 3: the header appears again' 'id,v\n1,a\nid,v\n'
   refused 'line 3: the header appears again' '\xef\xbb\xbfid,v\n1,a\n\xef\xbb\xbfid,v\n'
@@ -427,6 +438,10 @@ test_other_files() {
   exits 2 'a SQLite database' wharf load db < <(printf 'SQLite format 3\0\x10\0\r')
   exits 2 zcat wharf load db < <(wharf dump source | gzip)
   exits 2 "SQLite's .dump" wharf load db <<<'PRAGMA foreign_keys=OFF;'
+  exits 2 'a PDF document' wharf load db <<<'%PDF-1.4'
+  exits 2 'a web page' wharf load db <<<'<!DOCTYPE html>'
+  exits 2 'is XML' wharf load db <<<'<?xml version="1.0"?>'
+  exits 2 '--encoding utf-16le' wharf load db -t t --key id < <(printf 'id,v\r\n1,a\r\n' | iconv -t utf-16le)
   exits 2 'missing.csv: cannot open' wharf load db missing.csv
   exits 2 'name the key' wharf load db <<<'id,name'
   [[ ! -e db ]] || fail 'a refused load made a database'

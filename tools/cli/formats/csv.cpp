@@ -95,7 +95,7 @@ struct Header {
   }
 };
 
-// The header is the first line that has the key's column, which passes over a title and shows the delimiter.
+// The header is the first row that has the key's column, which passes over a title and shows the delimiter.
 std::optional<Header> as_header(std::string_view line, std::string_view delimiters, const std::string& key) {
   std::optional<Header> found;
   for (const char delimiter : delimiters) {
@@ -109,6 +109,29 @@ std::optional<Header> as_header(std::string_view line, std::string_view delimite
   return found;
 }
 
+bool ends_in_quotes(std::string_view text, char delimiter) {
+  Splitter row(delimiter, true);
+  return row.take(text) && row.is_in_quotes();
+}
+
+// Reads one row into `text`, and returns it if it is the header. A spreadsheet saves a wrapped heading as
+// several lines in quotes, and the last of them must not pass for the whole header.
+std::optional<Header> read_possible_header(Lines& lines, std::string delimiters, const std::string& key,
+                                           std::string& text) {
+  constexpr uint64_t lines_max = 1000;
+  const uint64_t first_line = lines.number();
+  for (;;) {
+    text += lines.text();
+    if (std::optional<Header> header = as_header(text, delimiters, key)) return header;
+    std::erase_if(delimiters, [&](char delimiter) { return !ends_in_quotes(text, delimiter); });
+    if (delimiters.empty()) return std::nullopt;
+    text += lines.ending();
+    if (text.size() > Lines::start_bytes || lines.number() - first_line + 1 == lines_max || !lines.advance())
+      reject(fmt::format("the header from line {} has a quote that is not closed within {} lines and {} KiB",
+                         first_line, lines_max, Lines::start_bytes >> 10));
+  }
+}
+
 Header read_header(Lines& lines, const std::string& key, std::optional<char> delimiter) {
   constexpr int title_lines_max = 10;
   constexpr size_t quoted_bytes_max = 200;
@@ -116,9 +139,10 @@ Header read_header(Lines& lines, const std::string& key, std::optional<char> del
   const std::string first(lines.text().substr(0, quoted_bytes_max));
   std::vector<std::string> titles;
   do {
-    const std::optional<Header> header = as_header(lines.text(), delimiters, key);
+    std::string text;
+    const std::optional<Header> header = read_possible_header(lines, delimiters, key, text);
     if (!header) {
-      titles.emplace_back(lines.text());
+      titles.push_back(std::move(text));
       continue;
     }
     for (const std::string& title : titles) {

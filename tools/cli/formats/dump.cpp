@@ -17,8 +17,18 @@ void refuse_option(bool is_given, const char* name, const char* input) {
   if (is_given) reject(fmt::format("{} does not apply to {}; leave it out", name, input));
 }
 
+constexpr size_t quoted_bytes_max = 40;
+
+void check_is_text(std::string_view first_line) {
+  if (first_line.find('\0') != std::string_view::npos)
+    reject(fmt::format(
+        "\"{}\" has zero bytes, so it is not text, or else it needs --encoding utf-16le or utf-16be",
+        escaped(first_line.substr(0, quoted_bytes_max))));
+  if (first_line.find('\r') != std::string_view::npos)
+    reject("some lines end in a carriage return alone; pipe it through `tr '\\r' '\\n'`");
+}
+
 Format format_of(std::string_view first_line, const ReadOptions& options) {
-  constexpr size_t quoted_bytes_max = 40;
   if (first_line.starts_with("VERSION=")) return Format::lmdb;
   const char first = first_line[first_line.find_first_not_of(" \t")];
   if (first == '{' || first == '[') return Format::json;
@@ -75,8 +85,7 @@ Coverage read_dump(const ReadBytes& input, const ReadOptions& options, RowSink& 
     // A row of `wharf scan` can be blank: an empty key, a tab and an empty value.
     if (!(options.format == Format::scan ? lines.advance() : lines.skip_blanks()))
       reject("the input is empty; name a file, or pipe a dump into this command");
-    if (lines.text().find('\r') != std::string_view::npos)
-      reject("some lines end in a carriage return alone; pipe it through `tr '\\r' '\\n'`");
+    check_is_text(lines.text());
     return read_rows(lines, options, sink);
   } catch (const Error& error) {
     if (lines.number() == 0) throw;

@@ -9,9 +9,14 @@
 
 namespace wharf::cli {
 
+using namespace std::string_view_literals;
+
 Utf8Input::Utf8Input(ReadBytes input, std::optional<std::string> encoding) : input_(std::move(input)) {
   fill();
-  if (!encoding && (unread_.starts_with("\xFF\xFE") || unread_.starts_with("\xFE\xFF"))) encoding = "UTF-16";
+  // The mark overrules the caller, who may give one encoding for a whole folder of files.
+  if (unread_.starts_with(byte_order_mark)) return;
+  if (unread_.starts_with("\xFF\xFE") || unread_.starts_with("\xFE\xFF")) encoding = "UTF-16";
+  if (unread_.starts_with("\xFF\xFE\0\0"sv) || unread_.starts_with("\0\0\xFE\xFF"sv)) encoding = "UTF-32";
   if (!encoding) return;
   encoding_ = *encoding;
   iconv_t converter = iconv_open("UTF-8", encoding_.c_str());

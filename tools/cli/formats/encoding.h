@@ -13,7 +13,7 @@ namespace wharf::cli {
 
 class Utf8Input {
  public:
-  // With no `encoding`, an input that starts with the byte order mark of UTF-16 is that, and any other passes as it is.
+  // A byte order mark decides the encoding, and otherwise `encoding` does. With neither, the input passes as it is.
   Utf8Input(ReadBytes input, std::optional<std::string> encoding);
 
   std::string_view start() const { return unread_; }  // the first bytes as they came, until the first read

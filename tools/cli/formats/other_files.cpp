@@ -16,6 +16,7 @@ struct Kind {
 };
 
 constexpr const char* berkeley = "a Berkeley DB database; load the output of `db_dump FILE`";
+constexpr const char* web_page = "a web page; if it came from a download, that may have failed";
 constexpr const char* sql =
     "SQL, such as SQLite's .dump; load one table at a time, from `sqlite3 -json` or `sqlite3 -csv -header`, "
     "with --table and --key";
@@ -38,6 +39,11 @@ constexpr auto kinds = std::to_array<Kind>({
     {0, "PK\x03\x04", "a ZIP archive or a spreadsheet; unpack it, or save the sheet as CSV"},
     {0, "\xD0\xCF\x11\xE0", "an Office document; save the sheet as CSV"},
     {0, "PAR1\x15", "a Parquet file; export it as CSV or JSON"},
+    {0, "%PDF-", "a PDF document; export its table as CSV"},
+    {0, "<?xml ", "XML; convert it to CSV or JSON"},
+    {0, "<!DOCTYPE html", web_page},
+    {0, "<!doctype html", web_page},
+    {0, "<html", web_page},
     {0, "PRAGMA foreign_keys", sql},
     {0, "BEGIN TRANSACTION;", sql},
     {0, "CREATE TABLE ", sql},
