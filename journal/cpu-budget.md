@@ -96,7 +96,7 @@ The rest is copies that outlive the transaction, locks, and allocations. Remembe
 
 - **CPU.** A transaction takes 52 to 59 until it is ordered, and the resident's core is 40 for each commit. Those two use up the aim before any sleep, wake, spinning waiter, sweep or report.
   On a machine so busy that little spins, the gateway took 75 to 88 without its report, on tmpfs. So the aim and the spinning that [buys the p99](flush-budget.md#each-part-of-the-tuning-turned-off) exclude each other. Diagnostics are about 2% of a transaction.
-- **48 processes.** The aim needs a call of 360. Ordering takes 62 of about 580, and the rest is the wait for flushes.
+- **48 processes.** The aim needs a call of 360. At 81,000 a second it takes 580. Ordering took 62 in another run, and the rest is the wait for flushes.
 - **200 processes.** A turn of 5.6 allows 178,000. Encoding and ordering are 2.35 of it, reshaping 0.7, and catching up and editing the rest. The aim also needs under 128 of CPU on 32 cores, and a commit takes 141.
 - **The pipeline.** The turn is full, and the aim needs 2.0. Of its 2.6, encoding and ordering are 0.77, reshaping 0.56, and running bodies again 0.37.
 - **The feed** takes the turn from 4.5 to 9.4, the record from 510 to 1,000 bytes, and the entries that a commit reads from 11 to 26, since every commit edits its last leaf. Only a feed that is kept outside the trees would avoid that.

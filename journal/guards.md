@@ -1,6 +1,6 @@
 # The guards of a commit and of a flush
 
-**The problem.** A lone writer made 5,000 commits a second against SQLite's 5,570, and its commit made 23 system calls, of which four write or sync. Whatever a flush does serially also costs the main job [seven times over at p99](flush-budget.md#the-budget).
+**The problem.** A lone writer made 5,000 commits a second against SQLite's 5,570, and its commit made 25 system calls, of which four write or sync. Whatever a flush does serially also costs the main job [seven times over at p99](flush-budget.md#the-budget).
 
 **What was chosen.** One status of the log serves all of a flush's checks. A busy flusher stores the note to a mapping. A lone writer that never pauses leaves the look at the names to its flush.
 A flush now makes 18 calls, and `HostProgram` has a test that lists them. A commit that shares a flush still makes none for checks.
