@@ -12,6 +12,8 @@ constexpr uint32_t zero_step_bytes = 256 << 10;
 constexpr uint32_t zero_steps_min = 4;  // in a small segment
 constexpr platform::Nanos keeper_patience = 8 * platform::millisecond;
 constexpr platform::Nanos keeper_nap = 100 * platform::microsecond;
+// All of a crowd may be waiting, and their looks would leave the keeper no processor.
+constexpr platform::Nanos keeper_nap_per_slot = platform::microsecond;
 
 // The value of Block::allocated once the segment has lost its space.
 uint64_t after_loss(uint64_t allocated) {
@@ -140,7 +142,7 @@ bool SegmentSpace::zero(uint32_t segment, uint32_t bytes, const Deadline& deadli
       }
       deadline.check(region_.path(), "the log to grow");
     }
-    platform::sleep_for(keeper_nap);
+    platform::sleep_for(region_.is_large_crowd() ? keeper_nap_per_slot * region_.slot_count() : keeper_nap);
   }
   return true;
 }
