@@ -69,9 +69,10 @@ class Audit {
     const size_t before = bad_copies_.size();
     for (const uint32_t block : {copies.first, copies.second}) {
       bool sound = false;
-      caught([&] { sound = is_sound({block, block}); }, Errc::io);
+      const std::optional<Error> error = caught([&] { sound = is_sound({block, block}); }, Errc::io);
       if (sound) continue;
-      bad_copies_.push_back(concat("block ", block, ", a copy of part of ", of, ", is damaged"));
+      bad_copies_.push_back(concat("block ", block, ", a copy of part of ", of, ", is damaged",
+                                   error ? concat(" or unreadable (", error->what(), ")") : ""));
       if (is_outdated()) fail_bad_copies();
     }
     if (bad_copies_.size() == before + 2 && !is_sound(copies))

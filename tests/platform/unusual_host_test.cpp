@@ -7,6 +7,7 @@
 #include "pager/pager.h"
 #include "platform/calls.h"
 #include "platform/instrumented/hooks.h"
+#include "store/audit.h"
 
 namespace wharf::test {
 namespace {
@@ -224,6 +225,25 @@ TEST_F(UnusualHost, ProgramsThatCommitAndNeverCloseDoNotGrowTheSharedMemory) {
   };
   const int64_t early = memory_after(20);
   EXPECT_LE(memory_after(80), early + 5'000'000);  // a buffer left by each would make 24 MB
+}
+
+TEST_F(UnusualHost, ACheckNamesAFailedCallThatKeptItFromReadingACopy) {
+  put_rows(Database::open(path_), "t", contents_.at("t"));
+  in_child([&] {
+    const auto file = platform::File::open(path_, platform::Access::read).value();
+    const RootRef root = read_file_header(file).value().closed.root;
+    const Grid grid(Geometry().page_bytes, Geometry().segment_bytes);
+    std::vector<std::string> reports;
+    for (int call = 1; calls.failing_status == 0; ++call) {
+      calls.failing_status = call;
+      if (const auto error =
+              caught([&] { audit_blocks(file, grid, [&] { return root; }); }, Errc::io, Errc::corrupt))
+        reports.emplace_back(error->what());
+    }
+    calls.failing_status = 0;
+    EXPECT_THAT(reports, testing::Contains(testing::HasSubstr("a copy of part of a tray")));
+    EXPECT_THAT(reports, testing::Each(testing::HasSubstr("Input/output error")));
+  });
 }
 
 TEST_F(UnusualHost, AClosedDatabaseOfOneRowTakesUnderAMegabyte) {
