@@ -187,6 +187,7 @@ then, so go by [the manual](../README.md#documents) for how Wharf works today. [
 | [review](review.md) | Reading the engine for what the simulator cannot see |
 | [audit](audit.md) | Whether loosened tests hid bugs |
 | [system-calls](system-calls.md) | Each system call against its manual page |
+| [library-calls](library-calls.md) | Sockets, mappings and libraries against their manuals |
 | [promises-against-the-brief](promises-against-the-brief.md) | Where the documents promised too little, or disagreed |
 | [everyday-trouble](everyday-trouble.md) | What people do to a live database's files |
 | [bugs-from-the-search-of-format-3](bugs-from-the-search-of-format-3.md) | The first wide search of format 3 |
