@@ -82,6 +82,10 @@ void Placer::prepare(std::span<NewImage> images, uint64_t bytes_to_come, const D
   keeper_.raise_horizon(std::min(wanted, region_->log.head.key()), deadline);
 }
 
+void Placer::note_logged_ends() const {
+  region_->checkpoint.unplaced_bytes.add(tools_.grid.offset_of_block(tools_.grid.group_pages));
+}
+
 // A sweep that is due goes first, since commits may be waiting for it. And the log's reserve is only for a sweep's roots.
 bool Placer::can_make_piece() const {
   return may_place(region_) && !pace(current_load(log_)).due &&

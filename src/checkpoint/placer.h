@@ -39,6 +39,9 @@ class Placer {
   void prepare(std::span<NewImage> images, uint64_t bytes_to_come, const Deadline& deadline);
   // It waits only briefly for other processes, and never asks whether the program is interrupted.
   void place(std::span<NewImage> images);
+  // Call it after the last images. The pages before the first group and after the last, which make one group on average, have
+  // gone into the log. A backlog of such pages is the placers' own to clear, or they would log all while its sweep is due.
+  void note_logged_ends() const;
 
  private:
   bool has_group_of(PageId id);

@@ -36,6 +36,7 @@ void ImageQueue::add(NewImage image, const Caller& caller) {
 void ImageQueue::finish(const Caller& caller) {
   if (queued_.size() >= placed_groups_min) send(caller, false);
   collect(caller);
+  if (placer_) placer_->note_logged_ends();
   sent_.swap(queued_);
   collect(caller);
 }
