@@ -103,7 +103,7 @@ void prefer_huge_pages(void* memory, size_t size) {
 }
 
 void forget_memory(void* memory, size_t size) noexcept {
-  constexpr size_t large_bytes = 128 << 10;
+  constexpr size_t large_bytes = 64 << 10;
   if (size < large_bytes) return;
   const size_t page_bytes = sysconf(_SC_PAGESIZE), before = -reinterpret_cast<uintptr_t>(memory) % page_bytes;
   madvise(static_cast<char*>(memory) + before, (size - before) / page_bytes * page_bytes, MADV_DONTNEED);
