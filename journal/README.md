@@ -27,6 +27,7 @@ then, so go by [the manual](../README.md#documents) for how Wharf works today. [
 | [large-transactions](large-transactions.md) | Committing gigabytes without holding up small commits |
 | [building-aside](building-aside.md) | One way to write much data, in place of six |
 | [written-once](written-once.md) | Writing loads and large values past the log |
+| [shapes-of-work](shapes-of-work.md) | Fourteen everyday jobs against LMDB: grafts, replaced ranges, and what stays slow |
 | [outcomes](outcomes.md) | Commits that nobody saw finish |
 | [one-history](one-history.md) | Naming commits, so that a restored copy confirms none that it lacks |
 | [feed](feed.md) | How the feed of changes is stored |

@@ -53,6 +53,8 @@ Power was cut 126 times on ext4 and XFS, during reloads of 20 MB and overwrites 
 
 ## Shapes that are still slow
 
+This is the state in 0.5.0. [shapes-of-work.md](shapes-of-work.md) has what came next.
+
 These are Wharf's times over LMDB's on tmpfs, each the best of up to three on a busy machine. The second column has the release's other changes too.
 
 | | 0.4.0 | now | where the time goes |
