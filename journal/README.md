@@ -44,6 +44,7 @@ then, so go by [the manual](../README.md#documents) for how Wharf works today. [
 | [turn-budget](turn-budget.md) | What is left in a turn, and what the feed adds to it |
 | [cpu-budget](cpu-budget.md) | Where the processor time of a commit and of a get goes |
 | [crowds](crowds.md) | File locks with hundreds of processes |
+| [footprint](footprint.md) | A handle's memory in a crowd, its address space, and reading a container's image |
 
 ## The log and its flushes
 
@@ -109,6 +110,7 @@ then, so go by [the manual](../README.md#documents) for how Wharf works today. [
 |---|---|
 | [open-and-close](open-and-close.md) | Opening and closing without excluding anyone |
 | [header-marks](header-marks.md) | Marking a file as closed or in use |
+| [scale-targets](scale-targets.md) | Each target for scale with its latest figure, and an hour with 1,000 processes |
 | [short-and-small](short-and-small.md) | The cost of short-lived programs and small databases |
 | [side-files](side-files.md) | Where the side files lie, and how they are removed |
 | [four-rules-on-rights](four-rules-on-rights.md) | Who may read and write each file |

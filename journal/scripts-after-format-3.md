@@ -27,7 +27,7 @@ which 0.2.4 refuses. The test had cleared the bit by its `chmod`, and now keeps 
 |---|---|---|
 | `partly-failed-write-back-misleads-newcomer` | It ends before its commit if there is no `-shm` | The fault cannot happen: the state is memory, which is never written back |
 | `overlay-failed-write-back`, `foreign-read-lock-skips-recovery` | They sync `-shm` | The same, and no state outlives a power cut. Both are right with `-note` |
-| `exits-without-close-grow-shm` | It measures `-shm` | Measuring the memory instead gives 2 MB after 100 programs and after 1,000. `UnusualHost.ProgramsThatNeverCloseLeaveFewSlotsBehind` |
+| `exits-without-close-grow-shm` | It measures `-shm` | Measuring the memory instead gives 2 MB after 100 programs and after 1,000. `UnusualHost.ProgramsThatCommitAndNeverCloseDoNotGrowTheSharedMemory` and `ProgramsThatNeverCloseLeaveFewSlotsBehind` |
 | `joiner-gives-away-a-renamed-file` | It writes to `-shm` | `Planted.AFileThatIsRenamedIntoALiveSessionKeepsItsRights` and `NorIsItJoined*` write the same to the memory |
 | `failed-write-past-log-end-blocks-reopening` | It needs a flush that fails in blocks that were never stored | Flushes go only to zeroed blocks, which the simulator checks at each write. `LogDamage.ABadSectorPastTheEndCostsARecoveryNothing` |
 | `python-body-exception-outruns-its-read` | Its failing commit is the one that outgrows the first 16 KiB of zeros, so it fails before it is ordered | It is right with six more commits first. `test_a_bodys_exception_does_not_outrun_what_it_read` |

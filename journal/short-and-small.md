@@ -42,9 +42,26 @@ The host was short of processors in the second and third runs of the new code, a
 The finer rounding first broke overwrites on a full disk, which a fault script showed. The log's reserve was sized only when a generation began, and the 256 KiB had hidden that from small databases.
 It now follows each commit that makes the database outgrow it.
 
+## Nine syncs and one segment
+
+A later trace showed that truncating the spent log took 40 ms on a busy disk with `discard`, as long as all the syncs together. Each of its ten allocations is discarded by a request of its own.
+
+| change | by itself |
+|---|---|
+| The reserve is not synced if its allocation changed nothing since the in-use mark's sync | One sync fewer, or two if the checkpoint grows the file into its spare |
+| A session's first small commit takes no reserve for the log, if the main file has its spare. That commit's segment has room for its checkpoint, and a second commit on a full disk gets the spare, as a first one always did | Two allocations for ten |
+| A recovery does not write the tail again if a note says that it was flushed, and both copies agree | Two syncs for four, in an open after an exit |
+
+In turn with 0.5.0 on an idle guest whose host was busy, visits alone rose from 96, 86 and 95 a second to 115, 111 and 117. SQLite made 598 to 646. The first two changes were not timed apart.
+**That is still a fifth of SQLite's rate.** The rest of the profile is flat: no kind of system call has a tenth of it, and a visit needs over 3 ms of a busy machine's processor with no disk at all.
+
+The spare's margins now follow a small database's size too, so one row takes 0.92 MB when closed, and not 1.26.
+
 ## A thousand databases
 
 They take 1.2 MB of disk, 0.25 MB of memory and seven descriptors each, and two threads and 0.06 cores in all.
 
 Under a limit of 1,024 descriptors, 145 open. A thousand would leave one for each, and the main file, the log and the shared memory all need one while a commit is possible.
 Opening them again by name for each call would fail after a rename or a change of user. A library that raised the limit itself would break its program's `select`. So the error names the limit.
+
+Later, handles in one directory came to share its two descriptors. That leaves five each, and 202 open. Fewer would gain nothing, since the door's thread has five for each in its own table, under the same limit.
