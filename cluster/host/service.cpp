@@ -11,7 +11,6 @@ namespace {
 
 constexpr Time tend_gap = std::chrono::seconds(1);
 constexpr Time drain_max = std::chrono::seconds(5);
-constexpr Time trouble_lasts = std::chrono::seconds(15);
 constexpr Time watch_nap = std::chrono::milliseconds(100);
 constexpr Time lagging_batch_gap = std::chrono::milliseconds(1);
 constexpr Time enrol_gap = std::chrono::milliseconds(500);

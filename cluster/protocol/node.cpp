@@ -49,6 +49,7 @@ void Node::receive(const EtcdAnswer& answer, Time now) {
 
 Output Node::step(Time now) {
   const Context context = context_at(now);
+  if (now - complained_at_ >= trouble_lasts) complaint_.clear();
   check_history(context);
   check_links(context);
   end_spare_if_outdated();
@@ -267,6 +268,7 @@ void Node::allow_writes(bool allowed) {
 }
 
 void Node::complain(const Context& context, const std::string& trouble) {
+  complained_at_ = context.now;
   if (std::exchange(complaint_, trouble) != trouble) context.note(trouble);
 }
 

@@ -95,6 +95,7 @@ class Node final : public LinkedNode {
   Time etcd_retry_at_{};
   Time etcd_poll_at_{};
   std::string complaint_;  // the last, which is not repeated
+  Time complained_at_{};
 };
 
 }  // namespace wharf::cluster

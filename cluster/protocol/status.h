@@ -7,6 +7,9 @@
 
 namespace wharf::cluster {
 
+// A trouble that still holds comes up again within this time. One that does not is dropped, or the status would fail for ever.
+constexpr Time trouble_lasts = std::chrono::seconds(15);
+
 enum class Role {
   joining,   // it has no session or, without etcd, no primary
   electing,  // it knows no primary of the epoch that it has promised

@@ -309,6 +309,16 @@ TEST_F(Protocol, AHistoryThatHasPartedIsRefusedAndKept) {
   }
 }
 
+TEST_F(Protocol, ARefusalIsATroubleOnlyWhileItIsRepeated) {
+  for (int round = 0; round < 3; ++round) {
+    a.node.value().receive("c", Refusal{"its disk fails"}, a.clock);
+    world.run_for(10s);
+    EXPECT_EQ(a.node.value().status().trouble, "'c' refused this node: its disk fails");
+  }
+  world.run_for(6s);
+  EXPECT_EQ(a.node.value().status().trouble, "");
+}
+
 TEST_F(Protocol, ADiskThatIsNewerThanEtcdIsRefusedAndKept) {
   const StandIn newer = StandIn::load("0 1  99 epoch99");
   start_c_on_foreign(newer);
