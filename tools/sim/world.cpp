@@ -3,6 +3,8 @@
 #include <iomanip>
 #include <iostream>
 
+#include "check/shared_state.h"
+
 namespace wharf::sim {
 namespace {
 
@@ -31,7 +33,8 @@ World::World(const Plan& chosen_plan, const Settings& chosen_settings, Counters&
 
 const StoredFile* World::memory_of(const Process& process) {
   for (const int descriptor : process.memories) {
-    if (files.is_open(descriptor)) return &files.description(descriptor).inode->file;
+    if (!files.is_open(descriptor)) continue;
+    if (const StoredFile& memory = files.description(descriptor).inode->file; !is_an_onlookers(memory)) return &memory;
   }
   return nullptr;
 }

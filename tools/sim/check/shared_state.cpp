@@ -39,6 +39,10 @@ uint64_t bytes_between(const SharedState& state, LogPosition begin, LogPosition 
 
 }  // namespace
 
+bool is_an_onlookers(const StoredFile& memory) {
+  return peek_position(state_of(memory).reset.followed_floor) != no_position;
+}
+
 uint64_t head_of_log(const StoredFile& shared_file) {
   return number_of(peek_position(state_of(shared_file).log.head));
 }
