@@ -90,6 +90,7 @@ class Piece final : public RootWriter {
   struct Last {
     RootRef ref;
     Root root;
+    LogPosition stored_target;  // before Root::start_at
   };
 
   Piece(PieceTools& tools, Last last);
@@ -106,6 +107,7 @@ class Piece final : public RootWriter {
   PieceTools& tools_;
   const Region& region_;
   uint32_t first_new_block_;
+  LogPosition stored_target_;
   uint64_t retention_cap_ = 0;
   std::optional<uint64_t>
       space_before_growth_;  // the file's, if new blocks have been written since the last sync

@@ -34,7 +34,8 @@ World::World(const Plan& chosen_plan, const Settings& chosen_settings, Counters&
 const StoredFile* World::memory_of(const Process& process) {
   for (const int descriptor : process.memories) {
     if (!files.is_open(descriptor)) continue;
-    if (const StoredFile& memory = files.description(descriptor).inode->file; !is_an_onlookers(memory)) return &memory;
+    if (const StoredFile& memory = files.description(descriptor).inode->file; !is_an_onlookers(memory))
+      return &memory;
   }
   return nullptr;
 }

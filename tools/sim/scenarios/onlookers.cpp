@@ -99,6 +99,18 @@ void onlooker_beside_newcomer(Plan& plan) {
                  {.step = "onlooker.before_lock", .fault = Fault::wake, .one_in = 2}};
 }
 
+// A session begins with a compaction, whose first piece has looked for snapshots while the file still counts as closed.
+// One then takes a snapshot, and sleeps with it.
+void onlooker_beside_first_piece(Plan& plan) {
+  cast(plan, {2, 3, 60}, {{update, 2}, {compact, 2}, {reopen, 2}});
+  plan.read_only_one_in = 6;
+  plan.barred_one_in = 1;
+  plan.script = {{.step = "onlooker.before_lock", .fault = Fault::pause},
+                 {.step = "open.recovered"},
+                 {.step = "sweep.rewrites", .fault = Fault::pause},
+                 {.step = "read.mid_copy", .fault = Fault::pause}};
+}
+
 }  // namespace
 
 Scenarios onlookers_scenarios() {
@@ -109,6 +121,7 @@ Scenarios onlookers_scenarios() {
           {"onlooker-with-lost-record", onlooker_with_lost_record},
           {"onlookers-after-failed-close", onlookers_after_failed_close},
           {"onlooker-beside-newcomer", onlooker_beside_newcomer},
+          {"onlooker-beside-first-piece", onlooker_beside_first_piece},
           {"onlooker-before-second-mark", onlooker_before_second_mark}};
 }
 
