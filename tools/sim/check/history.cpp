@@ -182,6 +182,13 @@ void History::begin_epoch_after(size_t parent, Position durable) {
   parents_.push_back(parent);
 }
 
+bool History::was_lost(const Record& commit) const {
+  return std::ranges::any_of(recovered_ends_, [&](const auto& recovery) {
+    return recovery.first > commit.epoch && descends_from(recovery.first) &&
+           recovery.second < commit.position;
+  });
+}
+
 bool History::descends_from(size_t earlier_epoch) const {
   size_t ancestor = epoch();
   while (ancestor > earlier_epoch) ancestor = parents_[ancestor];

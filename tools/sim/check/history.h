@@ -133,6 +133,7 @@ class History {
   void begin_epoch_after(size_t parent, Position durable);
   // False if that recovery has brought back a commit which an onlooker had called lost.
   [[nodiscard]] bool note_recovered_end(Position end);
+  bool was_lost(const Record& commit) const;  // it was ordered, and a recovery since has ended before it
   bool descends_from(size_t earlier_epoch) const;
   // Notes the number of the last commit at a position of this epoch. False unless numbers rise with positions, and a
   // commit that ends there has a number of its own.

@@ -42,6 +42,7 @@ void FileCopies::take_or_put_back() {
   put_back(copies_.emplace_back(Copy{.files = copy_files(world_, database_path),
                                      .epoch = world_.history.epoch(),
                                      .durable = world_.history.durable(),
+                                     .has_ordered_a_commit = world_.has_ordered_a_commit,
                                      .rotting_copy = world_.log_rot.rotting_copy(),
                                      .may_have_log_kept = world_.archivist.may_have_log_kept()}));
 }
@@ -51,6 +52,7 @@ void FileCopies::put_back(const Copy& copy) {
   if (copy.epoch != world_.history.epoch()) world_.count("", "copies_put_back");
   replace_files(world_, database_path, copy.files);
   world_.live_blocks = {};
+  world_.has_ordered_a_commit = copy.has_ordered_a_commit;
   world_.log_rot.put_back(copy.rotting_copy);
   world_.archivist.put_back(copy.may_have_log_kept);
   world_.history.begin_epoch_after(copy.epoch, copy.durable);

@@ -32,6 +32,7 @@ class FileCopies {
     std::vector<CopiedFile> files;
     size_t epoch;  // the last that wrote to them
     Position durable;
+    bool has_ordered_a_commit;
     uint32_t rotting_copy;  // of their log
     bool may_have_log_kept;
   };

@@ -164,7 +164,7 @@ void Operations::require_unchanged(const Record& watcher, Position until) const 
   const Operation& seen = watcher.operations.back();
   for (const Record& other : world_.history.records()) {
     if (other.epoch != watcher.epoch || other.outcome != Record::ordered ||
-        other.position <= watcher.snapshot || other.position > until) {
+        other.position <= watcher.snapshot || other.position > until || world_.history.was_lost(other)) {
       continue;
     }
     const auto last =
