@@ -121,7 +121,8 @@ class Detective {
   void failing_disk() {
     report_error(recent_error({"disk.sync", "disk.write", "disk.read", "disk.allocate"}), "failing_disk",
                  "The disk or its file system gives errors.",
-                 "Read the kernel's log, take a backup, and move the database to a sound disk.");
+                 "Read the kernel's log, take a backup, and move the database to a sound disk. The process "
+                 "that is named only met the error.");
     report_error(recent_error({"disk.full", "call.no_space"}), "full_disk", "The files cannot grow.",
                  "Free some disk space, or raise the quota or the limit on the size of files.");
     report_error(recent_error({"read.damaged", "call.corrupt", "disk.mended"}), "damage",

@@ -19,6 +19,7 @@ fill="create table t(id integer primary key, v); insert into t select value, ran
 loading() {
   preloaded sqlite3 new.db "$fill"
   same "$("$wharf" tables new.db)" sqlite.pages
+  refused 2 'no such table: t. This file holds a SQLite database' "$wharf" sql new.db 'select * from t'
   preloaded /usr/bin/python3 -c "import sqlite3; sqlite3.connect('new.db').executescript('delete from t where id > 5')"
   same "$(sqlite3 :memory: ".load $extension" '.open file:new.db?vfs=wharf' 'select count(*) from t')" 5
   same "$(sqlite3 :memory: ".load $extension sqlite3_wharf_default" '.open new.db' .vfsname)" wharf

@@ -7,6 +7,7 @@
 #include "formats/bytes.h"
 #include "formats/dump.h"
 #include "sql_tables.h"
+#include "sqlite/stored_file.h"
 
 namespace wharf::cli {
 namespace {
@@ -66,6 +67,15 @@ int print_rows(sqlite3_stmt* statement, const Arguments& given) {
   return status;
 }
 
+std::string explained(std::string_view message, Snapshot& snapshot) {
+  if (!message.starts_with("no such table") || !snapshot.find_table(sqlite::table_name))
+    return escaped(message);
+  return escaped(message) +
+         ". This file holds a SQLite database, whose tables `wharf sql` does not read; query them with "
+         "sqlite3 and "
+         "the extension, wharf.so";
+}
+
 Exit sql(const Program& program, const Arguments& given) {
   SqlSource source{program.open(Program::Use::read).snapshot()};
   sqlite3* opened = nullptr;
@@ -76,7 +86,8 @@ Exit sql(const Program& program, const Arguments& given) {
     if (result == SQLITE_OK || result == SQLITE_DONE) return;
     if (source.failure) std::rethrow_exception(source.failure);
     check_not_stopped();
-    throw Error(result == SQLITE_ERROR ? Errc::invalid_argument : Errc::io, escaped(sqlite3_errmsg(opened)));
+    throw Error(result == SQLITE_ERROR ? Errc::invalid_argument : Errc::io,
+                explained(sqlite3_errmsg(opened), source.snapshot));
   };
   check(status);
   // Once a database has had a table, no pragma changes its encoding. Keys are searched and sorted as UTF-8.
