@@ -68,6 +68,7 @@ then, so go by [the manual](../README.md#documents) for how Wharf works today. [
 |---|---|
 | [tail](tail.md) | Where the slowest commits spend their time |
 | [narrow-window](narrow-window.md) | Why a session's log starts short |
+| [tail-budgets](tail-budgets.md) | What is left of the main job's tail, on each disk and on busy cores |
 | [stalls](stalls.md) | Background work that stalls commits |
 | [awake-cores](awake-cores.md) | The cost of waking a halted core |
 | [busy-cores](busy-cores.md) | Waiting when every core is busy |

@@ -16,7 +16,7 @@ uint64_t cap_of(const Log& log) {
   return (count - 1) * segment_bytes - (count < log.segments().count_for_commits() ? segment_bytes / 2 : 0);
 }
 
-// A log must be zeroed as it grows, which slows the flushes of small commits (journal/tail.md). So they start with a narrow
+// A log must be zeroed as it grows, which slows the flushes of small commits (journal/narrow-window.md). So they start with a narrow
 // window, and widen it by a small share of what they log. Large records widen it at once, as does room that the log already has.
 uint64_t earned_window(const Log& log, uint64_t narrowest, LogPosition end) {
   const Region& region = log.region();

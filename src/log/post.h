@@ -6,7 +6,7 @@
 // sleeps in the sync. That thread goes first, and the resident follows only while no other program wants the core.
 //
 // When other programs keep every core busy, none halts. But the kernel then wakes the resident among the committers, where it
-// waits out a rival's time slice after many a sync. So it *holds* the post, alone (journal/tail.md).
+// waits out a rival's time slice after many a sync. So it *holds* the post, alone (journal/tail-budgets.md).
 //
 // All of this only saves time.
 #pragma once
