@@ -98,5 +98,26 @@ class Waiting(DatabaseTest):
         self.assertEqual(subprocess.run([sys.executable, "-c", program, self.path]).returncode, 0)
 
 
+@unittest.skipIf("san" in os.getenv("LD_PRELOAD", ""), "a sanitizer ends a process that runs out of memory")
+class OutOfMemory(DatabaseTest):
+    def test_a_background_thread_that_can_allocate_nothing_does_not_end_the_process(self) -> None:
+        program = """if True:
+            import ctypes, os, resource, sys, time, wharf
+            db = wharf.open(sys.argv[1])
+            db.table("t")
+            time.sleep(0.3)
+            malloc = ctypes.CDLL(None).malloc
+            malloc.restype = ctypes.c_void_p
+            resource.setrlimit(resource.RLIMIT_AS, (0, 0))
+            for size in 1 << 20, 16:
+                while malloc(size):
+                    pass
+            time.sleep(2.5)  # for two rounds of chores
+            os._exit(0)
+        """
+        one_heap = dict(os.environ, MALLOC_ARENA_MAX="1")
+        subprocess.run([sys.executable, "-c", program, f"{self.path}2"], env=one_heap, check=True)
+
+
 if __name__ == "__main__":
     unittest.main()
