@@ -16,6 +16,28 @@ pass with the new check on the old engine.
 A run took 49 ms of a busy machine's processor time, over 601 general seeds. The profile is flat: the allocator has 13%, and no other function more than 4%. Garbling a word at a time, and fewer look-ups in a file's sectors, brought 42 ms.
 `GLIBC_TUNABLES=glibc.malloc.tcache_count=60000` gave 39 ms and jemalloc 38 ms, side by side with the 42. Each is one run, and the first two were minutes apart, so their difference is rough. The searches below use that setting.
 
+Over 4,000 later seeds, side by side, `-O2` took 41.0 ms, a build with `-fprofile-use -flto` 37.3 ms, and that with jemalloc 35.9 ms. All three gave the same counters, so they make the same runs. I had hoped for 30% from the profile.
+
 ## The question for many machines
 
 Does something fail once in ten million runs? One shared machine makes about a million in an hour, and earlier releases had bugs that only one seed in a million or ten million showed.
+
+## Finds while the engine was changing
+
+A first cluster of 18 machines of 8 cores searched commit 94baca68 for 560 s, in 25.3 core-hours. Machine *i* took seeds from 1,000,000,000 + 10,000,000 *i*. It made 1,896,812 runs: 1,011,658 general ones, 321,040 with
+`--onlookers`, and the rest over the 30 focuses. Six failed. The other rows are from one machine, which followed the trunk.
+
+| commit | seed | what failed | whose fault |
+|---|---|---|---|
+| 20f9fc87 | 635832027 | An open gave `busy` | The engine: [the door](bugs/a-paused-mender-holds-up-opens.md), just before its fix |
+| 20170c74, ca139f92 | `quorum` 805800001; 809804230 | A handle's local reads went back | The engine, for half an hour: a former primary took a fresh copy from before what it had shown. Fixed in 94baca68 |
+| 94baca68 | `--onlookers` 1100068066 | A false `snapshot_expired` | [The engine](bugs/a-first-piece-expires-an-onlooker.md) |
+| 94baca68 | 1090038522 | A last close left a log | [The engine](bugs/an-empty-log-comes-back.md) |
+| 94baca68 | 1070011884 | `check` called a sound block damaged | The engine: it dropped the error of a failed `fstat`. Fixed in 39c3c3ef |
+| 94baca68 | `backups` 1140010812 | A write hit the newest root | The check. The process also had an onlooker, and the check took the root from that one's private memory |
+| 94baca68 | `archive` 1170003346 | A last close left the side files | The check. A copy had been put back from before the archive was forgotten |
+| 94baca68 | `failing-disk` 1170003777 | `outcome_unknown` with no cause | The check. An earlier failed call had put the log in doubt, and a full disk kept it so. The manual names that case |
+| b0337762 | 827404190 | A checkpoint lacked room | The check. A copy with no commit had been put back, and only commits allocate the reserve |
+| b0337762 | `--onlookers` 827600935 | A watcher missed a change | The check. The change was deferred, and a power cut had lost it |
+
+A change to a check moves no seed, so each of the last five was replayed at its own commit with only that change, and passes. So does 1070011884 with its fix.
