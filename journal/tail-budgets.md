@@ -77,7 +77,8 @@ A small program showed the rule beside one loop. A thread that runs for less tim
 Steal was 6% in the first runs and 1.4% in the second. With none, the first row had a p99 of 713 ms, and the last 8.5, against a floor of 2 to 3.
 
 Binding at every short pause in spinning seemed to cost 200 saturated processes 8%, and took turn p99 beside 32 readers from 7.8 to 13.5 ms. So the resident holds its post only once that pause has grown to 64 ms.
-That finished form was not timed.
+In runs of 5 s beside the loops, at a steal of 6%, that finished form had a p99 of 685 and 140 ms, and the two runs without it between them 936 and 1,061. **So it helps, but the rate still does not always hold.**
+At a steal of 25% it took 200 saturated processes from 65,000 to 73,000 commits/s. Beside 32 readers the main job then fell behind, with it and without.
 
 These lost, or gained too little. Their rates are of 47 saturated writers beside the loops, which made 39,000 to 45,000 commits/s.
 
@@ -108,8 +109,8 @@ The rule was to delete what gains under a tenth everywhere. **Nothing was clearl
 | a sweep's naps | p99 of 200 processes at 100,000/s; its turn p99 | +21%; +8% | +3% on 40 GB |
 | a sweep's offers of its core | the same | +12%; +8% | +8%; +5% on 40 GB |
 | the rehearsal of the write | p99 on the cloud disk; its turn p99 | +11%; +8% | nothing at 25,000/s |
-| the waiter who stands by | turn p99 at 8,000/s | +4% | [+17% earlier](flush-budget.md#each-part-of-the-tuning-turned-off). It costs 40 of CPU a commit, and is the first to time again |
-| polling | turn p99 at 25,000/s | -5% | a lone writer [lost a tenth](flush-budget.md#the-cycle), earlier |
+| the waiter who stands by | turn p99 at 8,000/s | +4%; +9% | [+17% earlier](flush-budget.md#each-part-of-the-tuning-turned-off). It costs 40 to 50 of CPU a commit |
+| polling | turn p99 at 25,000/s | -5% | a lone writer lost 5%, and [a tenth earlier](flush-budget.md#the-cycle) |
 
 We had already prepared the removal of a sweep's naps and offers, which gain nothing on small files. The runs with 200 processes saved them.
 
