@@ -126,13 +126,19 @@ void await_freshness(Pager& pager, const Freshness& freshness) {
     if (!freshness.point) return pager.find(freshness.ticket);
     return pager.ask_history([&](const History& history) { return history.find(*freshness.point); });
   };
-  const Fate fate = await_settled(pager, find, deadline).fate;
+  // Here Errc::outcome_unknown says that the commit was lost, so a flush that is slow or fails must not give it.
+  Fate fate = Fate::pending;
+  const std::optional<Error> doubt =
+      caught([&] { fate = await_settled(pager, find, deadline).fate; }, Errc::outcome_unknown);
+  if (doubt) fate = find().fate;  // which throws again for a ticket that was lost
   if (fate == Fate::confirmed) return;
   if (fate != Fate::pending) {
     fail(Errc::outcome_unknown, pager.path(), "does not have commit ", freshness.point.value().number,
          " of that epoch, or no longer knows whether it has; read the data to find out");
   }
   deadline.check(pager.path(), "this node to catch up with that commit");
+  fail(Errc::io, pager.path(),
+       "cannot show that commit until this host has stored it: ", doubt.value().what());
 }
 
 // If the node has taken nobody else's commit by the end of a later round, it had the latest all along.

@@ -11,6 +11,7 @@
 #include "replica/copy_receiver.h"
 #include "replica/copy_sender.h"
 #include "replica/tap.h"
+#include "support/failing_writes.h"
 #include "tree/page_use.h"
 #include "wharf/diagnostics.h"
 #include "wharf/feed.h"
@@ -271,6 +272,22 @@ TEST_F(Nodes, ADamagedOrMisplacedCommitIsRefusedWithAllItsBatch) {
   b().follow(a());
 }
 
+TEST_F(Nodes, ASnapshotDoesNotCallACommitLostThatIsOnlyNotFlushed) {
+  start_lagging();
+  a().db.wait(a().put_deferred("earlier", "1"));
+  std::optional<FailingWrites> failing(std::in_place);
+  const Ticket ticket = a().put_deferred("unflushed", "2");
+  const Point point = a().db.point_of(ticket);
+  std::vector<Errc> codes;
+  for (const Freshness& freshness : {Freshness::at_least(ticket), Freshness::at_least(point)}) {
+    const auto read = [&] { (void)a().db.snapshot(freshness); };
+    codes.push_back(caught(read, Errc::io, Errc::outcome_unknown).value().code());
+  }
+  failing.reset();
+  EXPECT_THAT(codes, testing::Each(Errc::io));
+  EXPECT_EQ(a().db.snapshot(Freshness::at_least(ticket)).point(), point);
+}
+
 TEST_F(Nodes, TicketsHoldOnEveryNodeAndThroughAPromotion) {
   start_lagging();
   const Ticket shipped = a().put_deferred("shipped", "1");
@@ -293,6 +310,8 @@ TEST_F(Nodes, TicketsHoldOnEveryNodeAndThroughAPromotion) {
   auto worker = std::async([&] { return impatient.wait_until_primary(patience); });
   b().relay.begin_epoch(2, Confirming::alone);
   EXPECT_TRUE(worker.get());
+  EXPECT_THAT([&] { (void)b().db.snapshot(Freshness::at_least(lost)); },
+              FailsWith(Errc::outcome_unknown, "ticket"));
   b().db.wait(b().put_deferred("later", "3"));
   b().db.wait(shipped);
   EXPECT_THAT([&] { b().db.wait(lost); }, FailsWith(Errc::outcome_unknown, "not in this history"));
