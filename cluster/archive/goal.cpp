@@ -144,19 +144,21 @@ std::string nearest_moments(Catalog& catalog, Goal goal, const std::optional<Fou
   if (const auto number = goal.kind == Kind::token ? number_in_ticket(catalog, goal.value) : std::nullopt)
     goal = {Kind::number, *number};
   if (goal.kind == Kind::token || goal.kind == Kind::latest) return outline(periods);
-  std::map<uint64_t, Landmark> edges;
+  std::map<uint64_t, std::string> edges;
   for (const Period& period : periods) {
     for (const Landmark& edge : {period.first, period.last}) {
-      if (goal.kind != Kind::position) edges[goal.kind == Kind::time ? edge.time : edge.point.number] = edge;
-      if (goal.kind == Kind::position && edge.position != 0) edges[edge.position] = edge;
+      // No time restores a period that began and ended within one millisecond.
+      const std::string text =
+          period.first.time > period.last.time ? cli::point_text(edge.point) : text_of(edge);
+      if (goal.kind != Kind::position) edges[goal.kind == Kind::time ? edge.time : edge.point.number] = text;
+      if (goal.kind == Kind::position && edge.position != 0) edges[edge.position] = text;
     }
   }
   if (edges.empty()) return outline(periods);
   const auto later = edges.lower_bound(goal.value);
-  if (later == edges.begin()) return "The earliest moment to be had is " + text_of(later->second);
-  if (later == edges.end()) return "The latest moment to be had is " + text_of(std::prev(later)->second);
-  return concat("The nearest moments to be had are ", text_of(std::prev(later)->second), " and ",
-                text_of(later->second));
+  if (later == edges.begin()) return "The earliest moment to be had is " + later->second;
+  if (later == edges.end()) return "The latest moment to be had is " + std::prev(later)->second;
+  return concat("The nearest moments to be had are ", std::prev(later)->second, " and ", later->second);
 }
 
 // As seconds or milliseconds since 1970, or as a date with no dashes.

@@ -1,6 +1,7 @@
 // Which commit a restore gives, and what it says when it cannot.
 #include <thread>
 
+#include "archive/objects.h"
 #include "fixture.h"
 #include "formats/points.h"
 #include "history/tokens.h"
@@ -100,6 +101,15 @@ TEST_F(ThreeObjects, AMissingOneIsAGapWhoseEdgesAreNamed) {
   EXPECT_FALSE(fs::exists(restored_));
   expect_restores(states_[1]);
   expect_restores(states_[5]);
+}
+
+TEST_F(ThreeObjects, ABaseThatLastedForNoMillisecondIsNamedByItsPointAlone) {
+  fs::remove(logs_[0]);
+  const BaseName base = parse<BaseName>(fs::relative(files_in("base").at(0), place_).string()).value();
+  move_to_reach(*open_store({.place = place_}), base, {.time = base.times.low});
+  const std::string point = cli::point_text(base.moment().point());
+  expect_command(restoring(states_[0].time), 1, "to be had is " + point);
+  expect_command(restoring(point), 0);
 }
 
 TEST_F(ThreeObjects, AnyMissingOneFailsAVerificationThoughALaterBaseIsWhole) {
