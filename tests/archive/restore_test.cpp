@@ -106,7 +106,8 @@ TEST_F(ThreeObjects, AMissingOneIsAGapWhoseEdgesAreNamed) {
 TEST_F(ThreeObjects, ABaseThatLastedForNoMillisecondIsNamedByItsPointAlone) {
   fs::remove(logs_[0]);
   const BaseName base = parse<BaseName>(fs::relative(files_in("base").at(0), place_).string()).value();
-  move_to_reach(*open_store({.place = place_}), base, {.time = base.times.low});
+  if (base.times.high != base.times.low)
+    move_to_reach(*open_store({.place = place_}), base, {.time = base.times.low});
   const std::string point = cli::point_text(base.moment().point());
   expect_command(restoring(states_[0].time), 1, "to be had is " + point);
   expect_command(restoring(point), 0);
