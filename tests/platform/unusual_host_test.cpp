@@ -288,6 +288,8 @@ TEST_F(UnusualHost, AReaderLeavesALargeFileInAContainersImageAndFollowsAWriterTh
     Snapshot held = reader.snapshot();
     EXPECT_EQ(contents_of(reader.snapshot())["t"]["key"], "0");
     EXPECT_FALSE(fs::exists("upper/db"));
+    // A mapping would go on showing the lower file once a writer has copied it.
+    EXPECT_FALSE(Pager("merged/db", {.read_only = true}).files().main_mapping().is_allowed());
     for (int round = 1; round < 5; ++round) {
       put_rows(Database::open("merged/db"), "t", {{"key", std::to_string(round)}});
       EXPECT_EQ(contents_of(reader.snapshot())["t"]["key"], std::to_string(round));
