@@ -49,6 +49,7 @@ class HotPagesTest : public testing::Test {
 };
 
 TEST_F(HotPagesTest, ALoneWriterLeavesNoCopy) {
+  for (int time = 0; time < 10; ++time) count(*first_);
   for (int time = 0; time < 10; ++time) {
     count(*first_);
     first_->committer().await_durable(pager_.ordered(), pager_.deadline());  // whose padding is no company

@@ -255,19 +255,25 @@ TEST_F(HostProgram, ACommitThatSharesAFlushMakesNoSystemCallAndALoneOneFew) {
   const auto shared = calls_for_a_commit(dir_.file("shared"), true);
   if (!shared) GTEST_SKIP() << "tracing is not permitted here";
   EXPECT_THAT(*shared, testing::IsEmpty());
-  const std::vector<std::vector<uint64_t>> stages = {
-      {SYS_prlimit64, SYS_statx, SYS_pwrite64},  // the log, with a write's guards
-      {SYS_prlimit64, SYS_statx, SYS_pwrite64},  // its twin
-      {SYS_statx, SYS_pread64, SYS_pread64},     // the log is whole
-      {SYS_pread64, SYS_pread64, SYS_statx},     // the main file is still the session's own
-      {SYS_fgetxattr, SYS_fgetxattr},            // their access lists
-      {SYS_rt_sigaction, SYS_rt_sigprocmask},    // the note can be stored through its mapping
-      {SYS_fcntl, SYS_fdatasync}};
-  std::vector<uint64_t> flush;
-  for (const auto& stage : stages) flush.insert(flush.end(), stage.begin(), stage.end());
-  std::vector<uint64_t> after_a_pause = flush;  // which the tracing may make
-  after_a_pause.insert(after_a_pause.begin(), {SYS_statx, SYS_statx});
-  EXPECT_THAT(calls_for_a_commit(dir_.file("lone"), false).value(), testing::AnyOf(flush, after_a_pause));
+  using Numbers = std::vector<uint64_t>;
+  const Numbers names = {SYS_statx, SYS_statx};  // only after a pause, which tracing may make
+  const Numbers write = {SYS_prlimit64, SYS_statx, SYS_pwrite64};  // of one copy of the log, with its guards
+  const Numbers look = {SYS_statx,     SYS_pread64,  SYS_pread64,  // the log is whole
+                        SYS_pread64,   SYS_pread64,  SYS_statx,    // the main file is still the session's own
+                        SYS_fgetxattr, SYS_fgetxattr};             // their access lists
+  const Numbers sync = {SYS_rt_sigaction, SYS_rt_sigprocmask,  // the note can be stored through its mapping
+                        SYS_fcntl, SYS_fdatasync};
+  // The look comes before a quick sync, after a slow one, and both before and after one that was expected to be quick.
+  const std::vector<std::vector<Numbers>> flushes = {
+      {write, write, look, sync}, {write, write, sync, look}, {write, write, look, sync, look}};
+  std::vector<Numbers> expected;
+  for (const std::vector<Numbers>& stages : flushes) {
+    for (Numbers all : {Numbers(), names}) {
+      for (const Numbers& stage : stages) all.insert(all.end(), stage.begin(), stage.end());
+      expected.push_back(all);
+    }
+  }
+  EXPECT_THAT(calls_for_a_commit(dir_.file("lone"), false).value(), testing::AnyOfArray(expected));
 }
 #endif
 
