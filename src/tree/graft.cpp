@@ -87,6 +87,9 @@ uint32_t graft_leaves(PageEditor& pages, PageId source, PageId target, uint32_t 
     to.seek(first_key);
     attach_leaf(pages, to, first_key, leaf.node.id());
   }
+  from.seek_start(Direction::forward);
+  NodeEditor(pages, from.leaf().node).touch();
+  NodeEditor(pages, scion.leaves.back().node).touch();
   return scion.leaves.size();
 }
 

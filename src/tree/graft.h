@@ -1,8 +1,11 @@
 // Moving whole leaves from one tree to another by changing only branches, so that their rows are not written again.
 //
-// A grafted leaf's page does not change, although it comes to cover other keys (compare cursor.h). That is sound only for
+// Most grafted leaves do not change, although they come to cover other keys (compare cursor.h). That is sound only for
 // a source that lies over the target and gains no keys, as a layer does. A row that was read from the leaf is still there.
 // A key that it lacked was looked up in the target too, and the leaf that covered it there changes if it stops doing so.
+//
+// A watcher also looks back: it takes a key for unchanged if the leaves that cover it now are old. So a graft changes its last
+// leaf, which covers the target's keys after it, and the leaf that is then the source's first, which covers all before.
 #pragma once
 
 #include "base/page.h"

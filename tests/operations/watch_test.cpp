@@ -1,4 +1,6 @@
+#include "api/state.h"
 #include "operations/fixture.h"
+#include "txn/large/drain.h"
 
 namespace wharf::test {
 namespace {
@@ -116,6 +118,29 @@ TEST_F(Watch, MissesNothingAcrossACheckpointOrAReopening) {
   EXPECT_FALSE(look(Range::prefix(key_of(1900)), before));
   EXPECT_TRUE(wait_for_commit(db(), before, 0s));
 }
+
+// A grafted leaf is older than the erase of a key that it comes to cover.
+class WatchBesideAGraft : public Watch, public testing::WithParamInterface<std::string> {};
+
+TEST_P(WatchBesideAGraft, MissesNoEraseAcrossACheckpoint) {
+  const std::string key = GetParam();
+  Rows base{{key, "soon erased"}};
+  for (const auto& [numbered, value] : numbered_rows(200, 100)) base['a' + numbered] = value;
+  load(base);
+  stopped_at("txn.published", [&] { load(numbered_rows(40'000, 100)); })->kill();
+  const Position before = position();
+  const auto erase = [&] { change([&](Transaction& transaction) { transaction.erase(table_, key); }); };
+  stopped_at("commit.after_order", erase)->kill();  // before it can help with the drain
+
+  Pager& pager = Database::State::engine_behind(db()).pager();
+  txn::Chunker chunker(pager);
+  ASSERT_TRUE(txn::Drain().chunk(*pager.lane(), chunker));
+  pager.checkpoint(pager.deadline());
+  ASSERT_FALSE(db().snapshot().get(table_, key));
+  EXPECT_EQ(look(Range::prefix(key), before).kind, Kind::possible);
+}
+
+INSTANTIATE_TEST_SUITE_P(AmongAndAfterItsKeys, WatchBesideAGraft, testing::Values(key_of(100) + 'x', "z"));
 
 TEST_F(Watch, WakesThoughTheCommitterDiedBeforeItsFlush) {
   const Position before = position();
