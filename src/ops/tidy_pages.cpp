@@ -88,8 +88,8 @@ LogPosition TidyPages::oldest_left_out(Meter& meter) {
 // passes, and then the backup would hold erased rows.
 bool TidyPages::do_step(const std::function<void(txn::Chunk&)>& work) {
   {
-    txn::Chunk chunk(*this,
-                     step_budget_pages);  // it holds the copies that it reads, and some are replaced below
+    // The chunk holds the copies that it reads, so it must end before any is replaced.
+    txn::Chunk chunk(*this, step_budget_pages);
     work(chunk);
   }
   for (auto& [id, copy] : drafts_) {

@@ -69,8 +69,8 @@ class Arena final : std::pmr::memory_resource {
 
  private:
   static constexpr size_t kept_bytes = 16 << 10;
-  static constexpr size_t huge_block_bytes_min = 4
-                                                 << 20;  // faults of small pages cost more than filling them
+  // To fault in the small pages of a larger block costs more than to fill them.
+  static constexpr size_t huge_block_bytes_min = 4 << 20;
 
   Mark bottom() const { return {0, kept_bytes, kept_.get(), kept_bytes}; }
 

@@ -62,8 +62,8 @@ class WorkspaceCursor final : private tree::LeafObserver {
   Place place_ = Place::no_row;
   uint64_t writes_version_ = 0;
   std::optional<size_t> read_index_;
-  bool covers_nothing_ =
-      false;  // the read is new, so its beginning is not yet where a backward walk has got to
+  // The read is new, so its beginning is not yet where a backward walk has got to.
+  bool covers_nothing_ = false;
   std::string start_;
   std::optional<Gap> gap_;
   Streak streak_;

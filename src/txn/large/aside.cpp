@@ -102,8 +102,8 @@ void Aside::log_unfinished_image() {
 }
 
 void Aside::log_body(PageId id, ByteSpan body) {
-  if (pending_bodies_.capacity() == 0 &&
-      expected_pages_ != 0) {  // the trees of a bulk load may be many, and small
+  // A bulk load expects no pages, and its trees may be many and small. So their buffers grow as needed.
+  if (pending_bodies_.capacity() == 0 && expected_pages_ != 0) {
     const size_t bytes = size_t{chunker_.budget_pages()} * lane_->body_bytes();
     pending_bodies_ = engine_.spare_buffers().take(bytes);
     pending_bodies_.extend(bytes);

@@ -88,7 +88,11 @@ struct Allowance {
       }
       erased = rows.key();
       goes_on = step();
-      goes_on&& rows.value().flag ? writer.erase_before(erased, rows.key()) : void(writer.erase(erased));
+      if (goes_on && rows.value().flag) {
+        writer.erase_before(erased, rows.key());
+      } else {
+        writer.erase(erased);
+      }
     }
     left.leaves -= writer.descents();
     if (rows.valid()) rest = rows.key();
