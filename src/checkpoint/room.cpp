@@ -270,6 +270,13 @@ void allocate_spare(const platform::File& file, platform::ByteRange range) {
   }
 }
 
+void restore_spare(const Region& region, const FileSet& files) {
+  region.errors().attempt("checkpoint.reserve", [&] {
+    allocate_spare(files.main(), spare_range(region, files));
+    sync_allocation(region, files);
+  });
+}
+
 // The last session's closer may be late, and put the spare back after this one has taken it.
 bool has_spare(const Region& region, const FileSet& files) {
   const platform::FileStatus status = files.main().status();

@@ -62,7 +62,9 @@ uint64_t spare_bytes(const Region& region);
 // Where the last closer allocates it. That harms nothing, however late it comes.
 platform::ByteRange spare_range(const Region& region, const FileSet& files);
 void allocate_spare(const platform::File& file, platform::ByteRange range);  // or as much of it as fits
-bool has_spare(const Region& region, const FileSet& files);                  // perhaps
+// For a first opener that has removed a crashed session's log, whose space may have been all the room for the next one.
+void restore_spare(const Region& region, const FileSet& files);
+bool has_spare(const Region& region, const FileSet& files);  // perhaps
 
 // Whether the main file or the log has any page in that page's group.
 using HasGroupOf = std::function<bool(PageId)>;

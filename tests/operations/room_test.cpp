@@ -254,6 +254,19 @@ TEST_F(SmallDisk, ThatFillsWhileTheLogHasPutOffItsReserveTakesOverwritesOrAClean
   });
 }
 
+// The crashed session has grown into its spare, so its log had the only room for the next one.
+TEST_F(SmallDisk, ThatFillsAfterARecoveryHasEmptiedTheLogTakesAnOverwrite) {
+  on_disk("size=24m", [&] {
+    crash_after(path_, options_,
+                [](Database& database) { put_rows(database, "more", numbered_rows(3000, 900)); });
+    instrumented::always_choose("open.without_reserve");
+    Database database = open();
+    instrumented::always_choose(nullptr);
+    fill_disk();
+    overwrite(database, 0);
+  });
+}
+
 TEST_F(SmallDisk, ThatFillsAfterARestoreTakesOverwrites) {
   on_disk("size=12m", [&] {
     {
