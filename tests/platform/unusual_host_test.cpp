@@ -276,7 +276,9 @@ TEST_F(UnusualHost, AReaderLeavesALargeFileInAContainersImageAndFollowsAWriterTh
     fs::current_path(dir_.path());
     fs::create_directory("lower");
     put_rows(Database::open("lower/db"), "t", {{"key", "0"}});
-    fs::resize_file("lower/db", 100'000'000);
+    fs::copy_file("lower/db", "lower/linked");
+    fs::create_hard_link("lower/linked", "lower/second-name");
+    for (const char* name : {"lower/db", "lower/linked"}) fs::resize_file(name, 100'000'000);
     if (platform::File::open("lower/db", platform::Access::read).value().provenance().born == 0)
       return;                                         // an old kernel
     platform::sleep_for(30 * platform::millisecond);  // file times are coarse
@@ -295,6 +297,11 @@ TEST_F(UnusualHost, AReaderLeavesALargeFileInAContainersImageAndFollowsAWriterTh
       EXPECT_EQ(contents_of(reader.snapshot())["t"]["key"], std::to_string(round));
     }
     EXPECT_EQ(contents_of(std::move(held))["t"]["key"], "0");
+
+    // The copy of a file with two names gets another identity, so its reader could not follow.
+    reader = Database::open("merged/linked", {.read_only = true});
+    put_rows(Database::open("merged/linked"), "t", {{"key", "new"}});
+    EXPECT_EQ(contents_of(reader.snapshot())["t"]["key"], "new");
   });
 }
 
