@@ -152,6 +152,26 @@ TEST_F(LongReader, ManyStayWithinTheCapAndTheNewestSurvives) {
   EXPECT_EQ(error_of([&] { (void)leaked[0].get(table, "0"); }), Errc::snapshot_expired);
 }
 
+// Above, one checkpoint adds so much that about every third expires them all. Here each adds a fifth of the cap.
+TEST_F(LongReader, TheNewestOfManySurvivesEveryCheckpointThatAddsLittle) {
+  options_.retained_bytes_max = 1 << 20;
+  options_.log_bytes_max = options_.geometry.checkpoint_bytes = 64 << 20;
+  Database database = open();
+  const Table table = database.table("small");
+  std::vector<Snapshot> leaked;
+  for (int turn = 0; turn < 90; ++turn) {
+    database.update([&](Transaction& transaction) {
+      for (int row = 0; row < 200; ++row)
+        transaction.put(table, std::to_string(row), std::string(200, static_cast<char>(turn)));
+    });
+    leaked.push_back(database.snapshot());
+    if (turn % 3 != 2) continue;
+    database.checkpoint();
+    ASSERT_EQ(leaked[turn - 1].get(table, "0"), std::string(200, static_cast<char>(turn - 1)));
+  }
+  EXPECT_EQ(error_of([&] { (void)leaked[0].get(table, "0"); }), Errc::snapshot_expired);
+}
+
 TEST_F(LongReader, ExpiresAtTheCapInsteadOfHoldingUpWritersOrReadingWrong) {
   options_.retained_bytes_max = bulky_bytes / 4;
   Database database = open();
