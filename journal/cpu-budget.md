@@ -2,7 +2,7 @@
 
 **The problem.** The aims were 100 µs of CPU a commit at 25,000 a second, 130,000 commits a second with 48 processes, 250,000 with 200, 500,000 in a pipeline, and gets at LMDB's rate. **Only a lone reader's gets meet theirs.**
 
-**What was chosen.** A crowd of writers gets up to 32 MiB of hot pages. The turn's holder asks for the cache lines that it will write all at once. A batch's rows for one leaf share a descent. Node's small values come from a pool.
+**What was chosen.** A crowd of writers gets up to 32 MiB of hot pages. The turn's holder asks for the cache lines that it will write all at once. A batch's rows for one leaf share a descent. A pool for Node's small values was quicker, but unsafe.
 
 **How I looked.** Variants took turns within one run, on an idle 32-core guest with ext4 at S=4, with every answer checked (bdfeaeb0 has the code). Each table is one run of 10 to 30 s, and times are means in µs.
 
@@ -75,7 +75,12 @@ Processor time on a busy machine, with 1,000 rows of 16 bytes, in two runs in tu
 | one of many in a snapshot | 1.19; 1.49 | 0.63; 0.42 |
 | a row of a scan | 1.99; 1.44 | 0.50; 0.28 |
 
-That is about twice C++'s time. The price is that of Node's own pool: a small value that is kept holds its neighbours' memory.
+That is about twice C++'s time. I took the price to be only that a small value which is kept holds its neighbours' memory. That was wrong, and the pool (3e08ef2d2) was taken out again:
+
+- A `ReadableStream` of bytes takes over the whole `ArrayBuffer` of a chunk, even one that is marked as untransferable. So streaming one value silently emptied every other small `Buffer` in that pool (Node 20.20).
+- `postMessage` and `structuredClone` copy the whole `ArrayBuffer`. So one value took up to 16 KiB of other rows along, of any database in that thread.
+
+Node's own pool does the same, but programs written for 0.5 had no reason to guard against it.
 
 By `tools/bench/python/calls.py`, Python's get took 0.27 and 0.42 against py-lmdb's 0.64 and 0.73, and 0.80 and 1.44 with its snapshot against 1.45 and 1.43. A commit on tmpfs took 38 and 31 against 5.6.
 

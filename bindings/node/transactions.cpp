@@ -1,37 +1,8 @@
 // Snapshots, transactions and cursors. Arguments start with the connection, and then the view.
-#include <cstring>
-
 #include "node/connection.h"
 
 namespace wharf::node {
 namespace {
-
-constexpr size_t pooled_bytes_max = 2048;
-
-// Copies the pieces to the pool of lib/pool.js, which the fifth and sixth arguments give, and returns their sizes with 16 bits
-// for each. Null if they are too large.
-napi_value try_pool(const Call& call, std::initializer_list<wharf_bytes> pieces) {
-  const auto padded = [](wharf_bytes piece) { return (piece.size + 7) / 8 * 8; };
-  size_t needed = 0;
-  for (const wharf_bytes piece : pieces) needed += padded(piece);
-  size_t pool_bytes = 0;
-  void* pool = nullptr;
-  call.must(napi_get_typedarray_info(call.env, call[4], nullptr, &pool_bytes, &pool, nullptr, nullptr));
-  size_t used = call.get<uint32_t>(napi_get_value_uint32, call[5]);
-  if (needed > pooled_bytes_max || pool == nullptr || used + needed > pool_bytes) return nullptr;
-  uint32_t sizes = 0;
-  for (const wharf_bytes piece : pieces) {
-    if (piece.size != 0) std::memcpy(static_cast<char*>(pool) + used, piece.data, piece.size);
-    used += padded(piece);
-    sizes = sizes << 16 | piece.size;
-  }
-  return call.get(napi_create_uint32, sizes);
-}
-
-napi_value answer_with(const Call& call, wharf_bytes bytes) {
-  napi_value size = try_pool(call, {bytes});
-  return size != nullptr ? size : call.buffer(bytes);
-}
 
 wharf_txn* txn_of(const Call& call) {
   return Connection::view_of(call).txn;
@@ -56,9 +27,8 @@ napi_value end(const Call& call) {
 
 napi_value get_from(wharf_txn* txn, const Call& call) {
   wharf_bytes value{};
-  return check(wharf_get(txn, table_of(call), call.bytes(call[3], "a key"), &value))
-             ? answer_with(call, value)
-             : nullptr;
+  return check(wharf_get(txn, table_of(call), call.bytes(call[3], "a key"), &value)) ? call.buffer(value)
+                                                                                     : nullptr;
 }
 
 napi_value get(const Call& call) {
@@ -163,9 +133,7 @@ napi_value move_cursor(const Call& call) {
   wharf_bytes key{};
   wharf_bytes value{};
   if (!check(move(cursor, &key, wants_value ? &value : nullptr))) return nullptr;
-  if (!wants_value) return answer_with(call, key);
-  napi_value sizes = try_pool(call, {key, value});
-  return sizes != nullptr ? sizes : call.array({call.buffer(key), call.buffer(value)});
+  return wants_value ? call.array({call.buffer(key), call.buffer(value)}) : call.buffer(key);
 }
 
 napi_value close_cursor(const Call& call) {
@@ -176,7 +144,6 @@ napi_value close_cursor(const Call& call) {
 }  // namespace
 
 void export_transactions(const Js& js, napi_value exports) {
-  js.must(napi_set_named_property(js.env, exports, "pooledBytesMax", js.number(pooled_bytes_max)));
   export_functions(js, exports,
                    {{"snapshot", begin<wharf_snapshot>},
                     {"begin", begin<wharf_begin>},

@@ -58,25 +58,30 @@ testOnDatabase(
     const keyOf = (/** @type {number} */ size) => String(size).padStart(4);
     const valueOf = (/** @type {number} */ size) => Buffer.alloc(size, keyOf(size));
     await db.batch(sizes.map((size) => ({ type: 'put', table, key: keyOf(size), value: valueOf(size) })));
+    const streamed = db.get(table, keyOf(8));
+    assert.ok(streamed);
     const values = sizes.map((size) => {
       db.get(table, keyOf(size))?.fill(0);
       return db.get(table, keyOf(size));
     });
     const rows = db.read((snapshot) => [...snapshot.scan(table)]);
-    const memory = /** @type {ArrayBuffer} */ (rows[8][1].buffer);
-    try {
-      structuredClone(memory, { transfer: [memory] });
-    } catch (error) {
-      assert.equal(/** @type {Error} */ (error).name, 'DataCloneError'); // Node 20 copies it instead
-    }
+    await new ReadableStream({ type: 'bytes', start: (stream) => stream.enqueue(streamed) }).cancel();
     assert.deepEqual(values, sizes.map(valueOf));
     assert.deepEqual(
       rows,
       sizes.map((size) => [Buffer.from(keyOf(size)), valueOf(size)]),
     );
-    assert.ok(rows.flat().every((bytes) => bytes.byteOffset % 8 === 0));
   },
 );
+
+testOnDatabase('a key or value that is sent to a worker takes no other row along', async ({ db, table }) => {
+  await db.batch(['public', 'secret'].map((key) => ({ type: 'put', table, key, value: key })));
+  const scanned = db.read((snapshot) => [...snapshot.scan(table)].flat());
+  for (const bytes of [...scanned, db.get(table, 'public')]) {
+    assert.ok(bytes);
+    assert.deepEqual(Buffer.from(structuredClone(bytes).buffer), bytes);
+  }
+});
 
 testOnDatabase(
   'rows of any bytes come back in order, by range, prefix and direction',

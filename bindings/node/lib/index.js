@@ -4,7 +4,6 @@
 const { isGeneratorObject } = require('node:util').types;
 const { Connection, native } = require('./connection');
 const { follow } = require('./feed');
-const { pool } = require('./pool');
 const { boundsOf, checkNames, keyAfter } = require('./ranges');
 const { Records } = require('./records');
 const { reportOf } = require('./reports');
@@ -96,8 +95,7 @@ class Database {
   }
 
   get(table, key) {
-    const { handle } = this.#connection;
-    return pool.value(native.getLatest(handle, undefined, table, key, pool.bytes, pool.used));
+    return native.getLatest(this.#connection.handle, undefined, table, key);
   }
 
   read(work) {

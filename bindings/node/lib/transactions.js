@@ -2,7 +2,6 @@
 'use strict';
 
 const { failure, native } = require('./connection');
-const { pool } = require('./pool');
 const { boundsOf, limitOf } = require('./ranges');
 
 // The native half of a snapshot or a transaction.
@@ -55,8 +54,7 @@ class Snapshot {
   }
 
   get(table, key) {
-    const { connection, number } = this.#view;
-    return pool.value(native.get(connection.handle, number, table, key, pool.bytes, pool.used));
+    return this.#view.call(native.get, table, key);
   }
 
   scan(table, options = {}) {
@@ -99,9 +97,9 @@ class Snapshot {
     const cursor = view.call(native.openCursor, table, ...bounds);
     try {
       for (let count = 0; count < limit; ++count) {
-        const row = view.call(count === 0 ? start : step, cursor, wantsValue, pool.bytes, pool.used);
+        const row = view.call(count === 0 ? start : step, cursor, wantsValue);
         if (row === undefined) return;
-        yield wantsValue ? pool.row(row) : pool.value(row);
+        yield row;
       }
     } finally {
       view.release(native.closeCursor, cursor);
