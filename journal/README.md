@@ -190,6 +190,7 @@ then, so go by [the manual](../README.md#documents) for how Wharf works today. [
 | [bugs](bugs.md) | A numbered table of faults in the engine |
 | [review](review.md) | Reading the engine for what the simulator cannot see |
 | [audit](audit.md) | Whether loosened tests hid bugs |
+| [review-of-0.6](review-of-0.6.md) | A reading of 0.6's files, log and cluster, and a verdict on each changed test |
 | [system-calls](system-calls.md) | Each system call against its manual page |
 | [library-calls](library-calls.md) | Sockets, mappings and libraries against their manuals |
 | [promises-against-the-brief](promises-against-the-brief.md) | Where the documents promised too little, or disagreed |
