@@ -79,5 +79,6 @@ Times here are from the busy machine. The first two rows are groups, whose parts
 - **A chunk now holds the pages that it reads,** in place of the warming pass. A backup's private chunk outlived its pages, and wrote to freed memory (20170c74d).
 - **Reading large values only by system calls** made the first pass quickest, at 57 ms, but later passes slower than before. A stretch is now mapped when it is read again.
 - **One planted bug was not caught** in four minutes: a graft that leaves the leaf before it unchanged. `Graft.MergesAnyTwoTrees…` catches it.
+- **A graft was thought to need no change to the leaves that it moves.** That is so for a transaction, which asks whether the leaves that it read have changed. A watcher that a checkpoint has overtaken asks instead whether the leaves that cover its keys now are old, and so missed an erase that came just before a graft. A graft now changes two more leaves (`tree/graft.h`). What that costs was not timed.
 
 Scattered large transactions are not among the 14, and gained little. With 5,000 random rows of 400 bytes to a commit, they take 3.1 times LMDB's processor time, and took 3.8.
