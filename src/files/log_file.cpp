@@ -242,13 +242,18 @@ bool remove_log(const File& log) {
   return false;
 }
 
-// The sync keeps a power cut from bringing back rows that have been erased, or a part of the log that no longer shows that
-// it is spent.
+// The directory's sync keeps a power cut from bringing back rows that have been erased, or a part of the log that no longer
+// shows that it is spent. The log's own is for ext4 with no journal, where its inode would stay on the disk, and claim blocks
+// that other files have since been given (journal/bugs/power-cut-without-journal-wipes-main-file.md).
 void remove_spent_log(const File& log, const File& main) {
   if (!remove_log(log) || log.status().size == 0) return;
   if (main.has_its_name()) main.sync_directory(main.path());
-  if (log.status().links == 0)
-    main.errors().attempt("log.remove", [&] { log.truncate(0); });  // or else its last close frees it
+  if (log.status().links != 0) return;
+  // If this fails, the log's last close frees it.
+  main.errors().attempt("log.remove", [&] {
+    log.truncate(0);
+    log.sync();
+  });
 }
 
 }  // namespace wharf

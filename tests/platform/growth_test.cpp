@@ -46,6 +46,44 @@ TEST(Growth, IsSyncedBeforeACheckpointRests) {
   expect_sync_between("piece.writes_new_blocks", "sweep.rests", 300);
 }
 
+TEST(Growth, OfTheSpareIsSyncedBeforeTheLastCloseReturns) {
+  const TempDir dir;
+  const auto close = [&] {
+    std::atomic<uint64_t> without_spare = 0, synced = 0;
+    instrumented::on_step([&](std::string_view step) {
+      if (step != "close.keeps_spare") return;
+      without_spare = fs::file_size(dir.file()) / 2;
+      fs::resize_file(dir.file(), without_spare);
+      synced = 0;
+    });
+    calls.on_sync = [&](int descriptor) {
+      std::error_code absent;
+      if (fs::equivalent("/proc/self/fd/" + std::to_string(descriptor), dir.file(), absent))
+        synced = fs::file_size(dir.file());
+    };
+    put_rows(Database::open(dir.file()), "t", {{"key", "value"}});
+    EXPECT_GT(without_spare, 0);
+    EXPECT_GT(fs::file_size(dir.file()), without_spare);
+    EXPECT_EQ(fs::file_size(dir.file()), synced);
+  };
+  EXPECT_TRUE(Child(close).succeeds());
+}
+
+// Otherwise its inode stays on the disk, and claims blocks that a growing file is given next.
+TEST(Growth, FindsTheBlocksOfADeletedLogDurablyFree) {
+  const TempDir dir;
+  const auto close = [&] {
+    std::atomic<int> syncs_of_emptied_log = 0;
+    calls.on_sync = [&](int descriptor) {
+      const fs::path file = "/proc/self/fd/" + std::to_string(descriptor);
+      if (fs::hard_link_count(file) == 0 && fs::file_size(file) == 0) ++syncs_of_emptied_log;
+    };
+    put_rows(Database::open(dir.file()), "t", {{"key", "value"}});
+    EXPECT_EQ(syncs_of_emptied_log, 1);
+  };
+  EXPECT_TRUE(Child(close).succeeds());
+}
+
 // The allocation stands for a new block of the file's extents.
 TEST(Growth, IsSyncedBetweenACheckpointsRequestsOnlyIfTheFilesDiskSpaceHasChanged) {
   const TempDir dir;
