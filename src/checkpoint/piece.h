@@ -93,11 +93,18 @@ class Piece final : public RootWriter {
     LogPosition stored_target;  // before Root::start_at
   };
 
+  // The start of a write.
+  struct Written {
+    uint64_t offset;
+    std::array<char, 64> bytes;
+  };
+
   Piece(PieceTools& tools, Last last);
   static Last load_root(PieceTools& tools, const Deadline& deadline);
   void raise_horizon();
   void await_next_request();
   void write_or_shun(uint64_t offset, ByteSpan bytes);
+  void check_write_before(uint64_t offset, ByteSpan bytes);
   bool give_back(Extent blocks, const std::function<void()>& call);
   bool call_announced(Extent blocks, const std::function<void()>& call);
   void make_room(uint32_t end) override;
@@ -111,6 +118,7 @@ class Piece final : public RootWriter {
   uint64_t retention_cap_ = 0;
   std::optional<uint64_t>
       space_before_growth_;  // the file's, if new blocks have been written since the last sync
+  std::optional<Written> last_written_;
   bool drops_pages_ = false;
 };
 

@@ -59,6 +59,29 @@ TEST_F(Overwriting, NoLaterCommitIsConfirmedAndTheCopyIsLeftAsItIs) {
   }
 }
 
+// That copy has the session's header and its newest root, so it passes for the session's own file.
+TEST_F(Overwriting, ACopyOfTheSameSessionThatUndoesACheckpointsFirstWritesLosesNothing) {
+  for (const int writes_undone : {1, 2, 5}) {
+    const std::string table = concat("after ", writes_undone), value = patterned(20'000, writes_undone);
+    const auto checkpoint = [&] {
+      Database database = Database::open(path_);
+      for (uint64_t row = 0; row < 20; ++row) put_rows(database, table, {{key_of(row), value}});
+      const std::string copy = read_file(path_);
+      std::atomic<int> writes = 0;
+      instrumented::on_step([&](std::string_view step) {
+        if (step == "checkpoint.before_write" && writes++ == writes_undone) copy_in(copy);
+      });
+      database.checkpoint();
+      EXPECT_GT(writes, writes_undone);
+      database.close();
+    };
+    EXPECT_TRUE(Child(checkpoint).succeeds());
+    Database database = Database::open(path_);
+    ASSERT_TRUE(check(database).damage.empty());
+    EXPECT_EQ(contents_of(database.snapshot())[table].size(), 20U);
+  }
+}
+
 TEST_F(Overwriting, AHeaderThatMakesNoSenseStopsCommitsThoughTheRootIsThere) {
   const Database database = Database::open(path_);
   put_rows(database, "t", {{"before", ""}});
