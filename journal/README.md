@@ -200,6 +200,7 @@ then, so go by [the manual](../README.md#documents) for how Wharf works today. [
 | [scripts-after-format-3](scripts-after-format-3.md) | Old bugs' scripts, run on format 3 |
 | [independent-check-of-0.4](independent-check-of-0.4.md) | Release 0.4 against its promises, on one host |
 | [independent-check-of-0.5](independent-check-of-0.5.md) | Release 0.5 against its promises, on one host |
+| [independent-check-of-0.6](independent-check-of-0.6.md) | Release 0.6 against its promises, on one host |
 | [porting-trial](porting-trial.md) | A newcomer installs each package, ports a program to it, and runs that under faults |
 | [on-call-drill](on-call-drill.md) | A newcomer finds six hidden faults with the status commands and the docs |
 | [losses-that-stay](losses-that-stay.md) | Why each known loss has no cure |

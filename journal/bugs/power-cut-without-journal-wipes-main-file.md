@@ -22,3 +22,31 @@ In that one, the log was gone after `e2fsck`, 61 commits in, and the open was re
 **Tests.** `Growth.IsSyncedBeforeTheCommitThatNeedsItIsOrdered` and `Growth.IsSyncedBeforeACheckpointRests`.
 
 That one cut has no script, and is marked † in the README: it takes hundreds of cuts to show once.
+
+## Short sessions, found in 0.6
+
+[The independent check](../independent-check-of-0.6.md) put seven databases in one directory, and opened and closed each without a pause. One would not open after the first few cuts, on 0.5.0 too.
+
+**Cause.** `e2fsck` showed it. A deleted log's inode stayed on the disk as it had been. It still claimed blocks that live files had since been given, so `e2fsck` deleted those files. And a new note
+that had been given its number came back as that log, and was refused as a stranger's file. A reviewer also saw that the last close never synced the spare.
+
+| sessions of one to four commits, and a cut within 0.5 s | cuts | after which a database was refused or had lost commits |
+|---|--:|--:|
+| one database, before the fix | 83 | 0 |
+| seven, on 0.5.0 | 41 | 9 |
+| seven, before the fix | 42 | 15 |
+| the same with a journal | 41 | 0 |
+| with two syncs for every unlink, by `LD_PRELOAD` | 40 | 3 |
+| with a sync of the spare alone | 43 | 14 |
+| with a sync of the emptied log alone | 132 | 11 |
+| with both, as a trial | 127 | 4 |
+| **with both, as released** | 184 | 8 |
+| seven of SQLite, WAL, `synchronous=FULL` | 62 | 2 |
+| seven plain files that are appended to, each with a short-lived side file | 70 | 0 |
+
+**Fix.** Both syncs. A short session now makes ten syncs where it made nine, and one more if its close had to allocate. On a crowded machine the difference in time was lost in the noise.
+Most of the gain is in the refused notes, which lost nothing: they were 13 of the 19 failed databases before the fix. The spare's sync rests on less: a main file was wiped twice in 132 cuts without it, and never in 311 with it.
+
+**What is left** is a log that is missing or is another database's, and the open is then refused. That was not traced. The file system frees blocks before any sync can record it, and it did the same once in 75 cuts beside another program's deletions, with every unlink of ours synced.
+
+**Tests.** `Growth.FindsTheBlocksOfADeletedLogDurablyFree` and `Growth.OfTheSpareIsSyncedBeforeTheLastCloseReturns`.
