@@ -205,3 +205,4 @@ then, so go by [the manual](../README.md#documents) for how Wharf works today. [
 | [on-call-drill](on-call-drill.md) | A newcomer finds six hidden faults with the status commands and the docs |
 | [losses-that-stay](losses-that-stay.md) | Why each known loss has no cure |
 | [standbys-independent-check](standbys-independent-check.md) | Standbys against their promises |
+| [standbys-and-history-check-of-0.6](standbys-and-history-check-of-0.6.md) | Standbys, the archive and the feed of release 0.6 against their promises |
