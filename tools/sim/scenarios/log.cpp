@@ -134,6 +134,20 @@ void archived_crash_loop(Plan& plan) {
                  {.step = "flush.before_publish", .fault = Fault::kill, .delay_max = 20}};
 }
 
+// After such a recovery's checkpoint, the disk fails to store the header that names the new horizon. That header is evicted
+// once the next recovery has seen it.
+void evicted_after_lone_checkpoint(Plan& plan) {
+  cast(plan, {1, 8, 12}, {{update, 1}, {update_deferred, 2}, {archive, 1}}, Ending::kill_all);
+  plan.unusual_one_in = 1;
+  plan.choices = {"open.without_reserve"};
+  plan.script = {{.step = "open.checkpoints_alone"},
+                 {.step = "log.before_new_generation", .fault = Fault::fail_sync},
+                 {.step = "flush.before_sync"},
+                 {.step = "flush.before_announce", .fault = Fault::kill_all},
+                 {.step = "recovery.begins", .fault = Fault::drop_cache},
+                 {.step = "commit.after_order"}};
+}
+
 }  // namespace
 
 Scenarios log_scenarios() {
@@ -148,6 +162,7 @@ Scenarios log_scenarios() {
       {"cut-after-reset", cut_after_reset},
       {"garbled-after-reset", garbled_after_reset},
       {"archived-crash-loop", archived_crash_loop},
+      {"evicted-after-lone-checkpoint", evicted_after_lone_checkpoint},
       {"rotting-log", rotting_log},
       {"garbled-in-flight", garbled_in_flight},
   };
