@@ -81,6 +81,9 @@ uint32_t RealEngine::await_news(uint32_t seen, Time longest) const {
 }
 
 void RealEngine::tend(const Status& status) {
+  // A copy whose installation failed counts as an empty disk, and an election may be waiting for this one.
+  if (status.role == Role::electing && replica_ && replica_->is_copying() && receiver().is_whole())
+    install_copy();
   if (!has_history()) return;
   keep_log();
   note_features();

@@ -169,8 +169,10 @@ void Node::close_link(const Name& peer) {
 // An engine loses its history if an undo meets damage, or a copy fails part-way. No election may trust this session's report then.
 void Node::check_history(const Context& context) {
   const bool has_history = engine_->last() != Point();
-  if (std::exchange(has_history_, has_history) && !has_history && session_.id != 0)
-    leave_session(context, "the database needs a fresh copy");
+  if (std::exchange(has_history_, has_history) == has_history || session_.id == 0) return;
+  if (!has_history) return leave_session(context, "the database needs a fresh copy");
+  if (!session_.leader && !session_.follower)
+    leave_session(context, "its copy was installed during an election");
 }
 
 void Node::check_links(const Context& context) {

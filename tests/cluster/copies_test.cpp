@@ -4,6 +4,7 @@
 #include "fleet.h"
 #include "host/real_engine.h"
 #include "refusals.h"
+#include "support/failing_writes.h"
 #include "wharf/operations.h"
 
 namespace wharf::cluster::test {
@@ -169,6 +170,23 @@ TEST_F(Copies, MissNoPageThatTheStandbyChangesByConfirmingItsTailMeanwhile) {
   while (!next_part().is_last) copy_parts(1);
   confirm_all(standby_);
   copy_the_rest();
+  expect_same_rows();
+}
+
+TEST_F(Copies, AreInstalledWithNoPrimaryIfTheFirstAttemptFailed) {
+  copy_the_rest();
+  leave_landmark();
+  fill("more", "second", 30);
+  const CopyPart first = next_part();
+  // The received pages fit below this limit, and the log's second copy does not.
+  std::optional<wharf::test::FailingWrites> failing(std::in_place, Geometry::tiny().segment_bytes);
+  const std::string refusal = refusal_of([&] { standby_->write_copy(first), copy_the_rest(); });
+  failing.reset();
+  EXPECT_THAT(refusal, HasSubstr("its flush failed"));
+  EXPECT_EQ(standby_->last(), Point());
+
+  standby_->tend({.role = Role::electing});
+  ASSERT_EQ(standby_->last(), primary_->last());
   expect_same_rows();
 }
 

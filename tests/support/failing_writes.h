@@ -7,10 +7,10 @@ namespace wharf::test {
 // Stands in for a failing disk where there are no hooks: for a while, this process can write to no file.
 class FailingWrites {
  public:
-  FailingWrites() {
+  explicit FailingWrites(rlim_t from_offset = 0) {
     getrlimit(RLIMIT_FSIZE, &before_);
-    const rlimit none{0, before_.rlim_max};
-    setrlimit(RLIMIT_FSIZE, &none);
+    const rlimit limit{from_offset, before_.rlim_max};
+    setrlimit(RLIMIT_FSIZE, &limit);
   }
   FailingWrites(const FailingWrites&) = delete;
   FailingWrites& operator=(const FailingWrites&) = delete;
