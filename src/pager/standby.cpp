@@ -122,15 +122,23 @@ void await_freshness(Pager& pager, const Freshness& freshness) {
   if (freshness.kind == Freshness::Kind::local) return;
   const Deadline deadline = pager.deadline();
   if (freshness.kind == Freshness::Kind::latest) return await_latest(pager, deadline);
+  bool is_finding = false;
   const auto find = [&] {
-    if (!freshness.point) return pager.find(freshness.ticket);
-    return pager.ask_history([&](const History& history) { return history.find(*freshness.point); });
+    is_finding = true;
+    const Finding found =
+        freshness.point
+            ? pager.ask_history([&](const History& history) { return history.find(*freshness.point); })
+            : pager.find(freshness.ticket);
+    is_finding = false;
+    return found;
   };
   // Here Errc::outcome_unknown says that the commit was lost, so a flush that is slow or fails must not give it.
   Fate fate = Fate::pending;
   const std::optional<Error> doubt =
       caught([&] { fate = await_settled(pager, find, deadline).fate; }, Errc::outcome_unknown);
-  if (doubt) fate = find().fate;  // which throws again for a ticket that was lost
+  if (doubt && is_finding)
+    throw Error(*doubt);  // the ticket was lost, which a second look may no longer know
+  if (doubt) fate = find().fate;
   if (fate == Fate::confirmed) return;
   if (fate != Fate::pending) {
     fail(Errc::outcome_unknown, pager.path(), "does not have commit ", freshness.point.value().number,
