@@ -27,6 +27,15 @@ std::vector<const sim::Process*> holders_that_count(World& world, const Path& ma
   return holders;
 }
 
+// Whether there is a memory whose every holder passes the test.
+bool has_memory_only_with(World& world, const Path& main,
+                          const std::function<bool(const sim::Process*)>& test) {
+  std::map<uint64_t, bool> all_pass;
+  for (const auto& [owner, byte] : world.files.locks_in(main, Handover::newcomer_bytes))
+    all_pass.try_emplace(byte / Handover::bytes_per_memory, true).first->second &= test(owner);
+  return std::ranges::any_of(all_pass, [](const auto& memory) { return memory.second; });
+}
+
 sim::Doorman* doorman_of(const Door* door) {
   World& world = World::current();
   const auto found = std::ranges::find_if(world.doormen, [&](const sim::Doorman& doorman) {
@@ -197,7 +206,14 @@ std::optional<File> Door::take_from(const Holder& holder, const Path& label) {
   const auto is_out_of_reach = [&](const sim::Process* other) {
     return other == &process || (other->container != process.container && other->paused_until > world.now());
   };
-  if (std::ranges::all_of(holders_that_count(world, label), is_out_of_reach))
+  const auto is_others = [&](const sim::Process* other) {
+    return other != &process && is_out_of_reach(other);
+  };
+  const std::vector<const sim::Process*> holders = holders_that_count(world, label);
+  // With no member, every newcomer's memory must be ended, so one that is out of reach is enough.
+  const bool has_members = !world.files.locks_in(label, member_bytes).empty();
+  if (std::ranges::all_of(holders, is_out_of_reach) ||
+      (!has_members && has_memory_only_with(world, label, is_others)))
     process.found_all_paused_at = world.now();
   return std::nullopt;
 }
