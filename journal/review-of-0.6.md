@@ -1,7 +1,8 @@
 # A reading of 0.6's files, log and cluster, and of its changed tests
 
 The reader, which is a model, had written none of the code. It read every change since 0.5.0 (e1f741ed) in `cluster/` and in `src/`'s `attach`, `log`, `files`, `checkpoint`, `store`, `shared`, `pager`, `platform` and `replica`.
-**The last commit that it covered is f4537e20.** It found no lost commit and no wrong answer.
+**The last commit that it covered is 48c568b0.** It found no lost commit and no wrong answer.
+It missed one fault in code that it had read and tried: after a lone checkpoint of a kept log, a recovery that replayed no record forgot the last commit's number. [The simulator's wide search](search-of-0.6.md) found that, and d7e08c34 fixes it.
 
 ## What was fixed
 
@@ -46,6 +47,7 @@ The test is unchanged. A new one beside it adds a fifth of the limit each time, 
 | A commit that an onlooker's latest snapshot lacked may explain earlier reads | Weaker, with cause | A writer may rightly see a commit that is only ordered. Later reads, durable positions and later epochs still rule it out. `onlooker_calls_its_snapshot_latest` and `onlooker_overlooks_newcomer` are caught by this very check |
 | A watcher need not see a commit that a recovery lost | Weaker, with cause | It never took effect. The loss of a confirmed commit is another check's. `watch_ignores_gap` and `watch_skips_a_later_flush` are still caught by this one |
 | `outcome_unknown` is excused when the log is in doubt on a full disk | Weaker, with cause | Leaving the doubt takes room. The excuse needs that message, a full disk during the call, and a failed call since the last recovery. So a false doubt is still caught in runs with no failed call |
+| `busy` is excused for an open when no member is left, and one memory is held only by paused newcomers of other containers | Weaker, with cause | The first opener [must end every such memory](../docs/internals/protocol.md#the-hand-over), and waits for one that it cannot reach. Beside a member the excuse is as it was |
 | Checks pass over an onlooker's private memory | As strict | They were meant for the session's, and now find it |
 | A copy that is put back restores "has had a commit" and "may keep its log" | As strict | Both are facts about the files, and now go in either direction |
 | Gaps in an archive after a compaction | Stricter | Excused only for an archiver that is behind a status |
