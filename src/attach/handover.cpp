@@ -16,9 +16,8 @@ using platform::File;
 using platform::Holder;
 using platform::LockKind;
 
-// Each memory has a range of the first two, in which a holder takes a byte that follows from its address.
+// Each memory has a range of the members' and of the newcomers' bytes, in which a holder takes a byte that follows from its address.
 constexpr ByteRange member_bytes = Door::member_bytes;
-constexpr ByteRange newcomer_bytes = Handover::newcomer_bytes;
 constexpr ByteRange holder_bytes{uint64_t{28} << 58, uint64_t{1} << 59};
 constexpr uint64_t bytes_per_memory = Handover::bytes_per_memory;
 constexpr int bytes_to_try = 8;
