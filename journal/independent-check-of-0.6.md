@@ -50,6 +50,12 @@ The counts are of 6e0aa8ba5 alone. It had 615 power cuts: 326 of ext4, 188 of XF
 The judges can fail. Six bugs were planted in the engine, and each was caught: a graft over other rows, freed leaves that raise no conflict, a rewrite that ignores a rollback, a recovery that trusts any tail, no look at the rights, and no look at the files.
 So were eight doctored histories, a flood with a false floor, and a disk that ignores flushes.
 
+## After the last fixes
+
+Three more fixes followed, in the recovery, the feed and the standbys' tickets. Only a shorter check fitted before the final build: 100 s at **48c568b01**, with 202 power cuts of ext4 and XFS. All of it passed.
+It had the histories, the flood, the disk faults, shapes, short sessions on failing disks, 0.5.0's files, and harm to live files, their note and their rights.
+It had no full disk, failed flush, damaged page, limit on address space, renamed directory, drop-in or ext4 with no journal.
+
 ## Every excuse
 
 - **The load of short sessions was changed once after a failure.** It now gives up a copy whose first sync fails, which happened once in the last runs. With the old behaviour the failure came again, in one of the two such copies among 132.
@@ -57,7 +63,7 @@ So were eight doctored histories, a flood with a false floor, and a disk that ig
 - After a crash that follows a change of rights, the documented refusal is accepted. The log is then given the rights, and every commit must be there. That happened 3 times. The log's owner may always read it.
 - After harm to the files, a refusal to open is accepted, unless a later commit was confirmed or a deleted log's handles all closed. That happened 26 times. A file that was copied or moved into place may open with its own older state.
 - `allow_damage` may fail as `corrupt`, and so may the open before it. That happened 4 times in 40.
-- Errors of the injected kind are accepted while a disk fails or is full. The two C++ loads of large transactions accept `corrupt` while reads fail.
+- Errors of the injected kind are accepted while a disk fails or is full. The loads of counters and shapes accept `corrupt` while reads fail.
 - Five early runs failed because the supervisor took the clients' planned `SIGKILL` for a crash. They now call `_exit`.
 
 ## Not tried
