@@ -1,7 +1,7 @@
 # A reading of 0.6's files, log and cluster, and of its changed tests
 
 The reader, which is a model, had written none of the code. It read every change since 0.5.0 (e1f741ed) in `cluster/` and in `src/`'s `attach`, `log`, `files`, `checkpoint`, `store`, `shared`, `pager`, `platform` and `replica`.
-**The last commit that it covered is 48c568b0.** It found no lost commit and no wrong answer.
+**The last commit that it covered is cccb87fe.** It found no lost commit and no wrong answer.
 It missed one fault in code that it had read and tried: after a lone checkpoint of a kept log, a recovery that replayed no record forgot the last commit's number. [The simulator's wide search](search-of-0.6.md) found that, and d7e08c34 fixes it.
 
 ## What was fixed
@@ -24,10 +24,11 @@ Each test failed before its fix.
 | A store to the note's mapping ends the process | The note was cut to nothing every 50 ms, under 300,000 commits | No process ended, and the counters were exact |
 | A mapping on demand fails where nothing may throw | In that run one process had 40 MB of address space left, while others made the staging buffers grow | 31 calls gave `io` and 108 gave `outcome_unknown`, each naming the limit. Its counter had exactly the confirmed commits and those 108 |
 
-These were only read: the two removed syncs, shared descriptors of directories, `give_up_history`, and the child for `chown`. No power was cut. Two doubts are left from reading.
+These were only read: the two removed syncs, shared descriptors of directories, `give_up_history`, the child for `chown`, and the fixes after 61d48a77. No power was cut. Three doubts are left from reading.
 
 - If a recovery could store only one copy of the log's tail, and its session then noted that tail and crashed, the next recovery may find both copies in the page cache and write neither. The tail then has one copy on the disk until the next checkpoint.
   That was already so for records before the tail.
+- A large commit that has stretched its draft may then change lanes, and leave the first one stretched. That needs segments of under 320 pages, and a record that does not fit is still refused as too large.
 - A filter that allows `fchown` but kills for `fork` would now end a restore. No usual filter is known to do that.
 
 ## A test that passed by luck
