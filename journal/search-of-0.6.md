@@ -41,3 +41,29 @@ A first cluster of 18 machines of 8 cores searched commit 94baca68 for 560 s, in
 | b0337762 | `--onlookers` 827600935 | A watcher missed a change | The check. The change was deferred, and a power cut had lost it |
 
 A change to a check moves no seed, so each of the last five was replayed at its own commit with only that change, and passes. So does 1070011884 with its fix.
+
+## Ten million runs
+
+A second cluster, of 50 machines of 8 cores, searched commit 61d48a77 for 1,000 s, in 120.4 core-hours. Machine *i* took five ranges of general seeds, from 2,000,000,000 + 1,000,000 *i* + 100,000 *k*. It made 11,885,583 runs,
+at 33 ms each, and **23 failed**. So the answer to the question is yes. No run lost a confirmed row or read a wrong one.
+
+| seeds | what failed, and why | what was done |
+|---|---|---|
+| 2023442158 | [A recovery forgot that its database was a node](bugs/a-recovery-that-replays-nothing-forgets.md) | Fixed, replayed, and planted |
+| 2018203830, 2019435309, 2037115726 | One copy of the log had rotted, and two reads of the other failed. That open gave `corrupt`, which advises a salvage | It gives `io`. Replayed; it has no test of its own |
+| 2011205216, 2046230583 | With 16 pages to a commit, a large transaction's last commit pushed out so many of the feed's volumes that it overflowed in every round | That commit may now be stretched. Both seeds pass, though the second leaves its old path early; it has no test of its own |
+| 2002328100, 2016036327, 2018446679 | A write failed while a standby installed a copy, and only a restart of its relay tried again. With a second empty host, nobody was elected | The relay tries again during an election. `Copies.AreInstalledWithNoPrimaryIfTheFirstAttemptFailed` tests the installation. Nothing tests the election after it. I read the first of these seeds only far enough to see the same state |
+| 2022008200 | `Freshness::at_least` gave `io` for a lost ticket, since a second look no longer knew that it was lost | The first answer stands. It has no exact replay, and no test of its own |
+| 2041251939, 2043232771, 2047412292 | An open waited for a paused newcomer in another container, as it must. The check objected, since a second newcomer, with an older session's memory, was within reach | The check was wrong. Replayed |
+| 2004150728, 2021233267, 2022409870 | A first opener died between making an empty log under its third name and recording that | Open |
+| 2039125381 | A last close left a file under the log's first name, which the session had passed over. I did not find out why | Open |
+| 2043251623 | An archive was forgotten while the last closer, which had seen it, was checkpointing. The side files stayed | Open |
+| 2010111773, 2024444609 | A primary had forgotten its oldest epochs, in the first seed on a full disk. It refused a standby that was that far behind, as `parted` | Open |
+| 2042210159 | A reader was paused in its open of a file that had just been upgraded, and held the lock that keeps writers out. Others got `incompatible` | Open |
+| 2000047590 | With one index bucket, an unconfirmed tail made a record outgrow its segment, which gave `limit_exceeded` | Open. I tried waiting until the horizon moved, but a test of that still failed, with `outcome_unknown` |
+| 2015129573 | The run reached the limit of 200 million steps. Both standbys were still taking commits, slowly, while the primary's relay read about 100 slices of its log for each | Open. Probably the simulator's choice `replica.forgets_soon` is to blame, but I did not show that they would catch up |
+
+The engine that is released is not quite the one that was searched. It has these five fixes, a sync more at a close, and a read more in a checkpoint. With them, commit 48c568b0, I made only about 5,000 runs, all clean.
+
+One machine made 1,228,222 runs on the moving trunk, over the general seeds, `--onlookers` and each focus and scenario, with the four failures at 20170c74, ca139f92 and b0337762 above. Of those, 100,000 general ones from seed 910,000,000 were on 61d48a77, and clean.
+That is no clean million on one commit, and at two failures in a million it would have taken luck.
