@@ -76,3 +76,8 @@ A failover is a change of the host on which writers succeed. It is unplanned if 
 
 Real machines, the peak rate (a cluster made under 200 commits a second, counting its outages), databases over about 100 MB, several members of etcd, clock errors, a machine restored with its memory,
 power cuts of the S3 server, a member that loses its archive's status file, and sanitizers. All writers were in Python.
+
+## The released engine
+
+Five more fixes followed, to recovery and to elections. The same checkers then ran unchanged on commit 0a644807, for 150 s. Seven quorums made 245 unplanned failovers, with broken copies, old, empty and full disks, crash loops and power cuts.
+Two archives gave 136 restores. None was wrong. The feed's check was not repeated.
