@@ -1,6 +1,6 @@
 # Performance of earlier commits
 
-The figures of [0.2.0](#release-020), [0.3.0](#release-030) and [0.4.0](#release-040) are at the end, after those of [format 2 at the switch](#format-2-at-the-switch) and of [the work on it](#the-roofline-work-against-earlier-commits).
+The figures of [0.2.0](#release-020), [0.3.0](#release-030), [0.4.0](#release-040) and [0.5.0](#release-050) are at the end, after those of [format 2 at the switch](#format-2-at-the-switch) and of [the work on it](#the-roofline-work-against-earlier-commits).
 What comes before those was `docs/performance.md` until 0.2.0. Every figure in that is of format 1, and "now" means 0.1.0. It stays for its goals, its misses and the
 situations that have not been timed since. [Today's figures](../docs/performance.md) are elsewhere. Its two plots are in `docs/` at commit 5261867.
 
@@ -783,9 +783,102 @@ These were taken on the same kind of guest, while 0.4.0 was being made.
 | [SQLite's programs](../docs/guide/sqlite.md#speed) | see the page | Far shorter waits, and a higher rate where syncs are slow |
 | [Node](../docs/reference/node.md#speed) | c7d2c8b6 | Several times the commits of `lmdb` across processes, and fewer updates within one |
 
+## Release 0.5.0
+
+These were in `docs/performance.md` until 0.6.0, and "this release" means 0.5.0.
+
+**At 25,000 durable commits/s on 16 GB, while workers are killed and paused, p99 was 1.7 ms in the one run on a quiet host.** That is four times the least that the hardware allows, and the aim is twice.
+In the other two runs the host was short of processors, and p99 was 0.35 s and 4.8 s.
+
+The machines are 32-core AMD EPYC guests with 128 GiB of memory and ext4 without a journal, which ran nothing else. Their hosts have other tenants. *Steal* is the time that
+the guest's processors waited for the host's, as a share of the time that they ran. Everything was built with `-O2 -DNDEBUG`, with default options.
+
+Unless a table says otherwise, this release and 0.4.0 (commit d367a45d) ran in turn, three times each, with seeds 1 to 3. Each had its own file, loaded once. Every run checked every answer, and none was wrong.
+No run is left out, and times are in milliseconds. [Running the benchmarks](../docs/reference/benchmarks.md) defines the workload and the terms, and the journal has [earlier releases' figures](#release-040).
+
+**No run here counts as [sustained](../docs/reference/benchmarks.md#the-figures).** None had a warm-up, and each began with a new log, which is filled with zeros as it grows. That takes about 15 s of the main job, and slows the short runs most.
+
+### The main job, in 0.5.0
+
+`wharf-bench gateway --gb 16 --rate 25000 --faults --seconds 40`, with 48 processes, on commit 43840270. The aims are for 40 GB, but two such files did not fit on the disk.
+
+| | first | second | third | aim |
+|---|--:|--:|--:|---|
+| steal, over the whole round | 8% | 0.7% | 70% | |
+| p50 | 0.43 | 0.44 | 470 | |
+| **p99** | **348** | **1.72** | **4,832** | twice the floor: missed |
+| the floor's p99 | 0.92 | 0.44 | 1.82 | |
+| p99.9 | 453 | 5.9 | 5,167 | 3: missed |
+| p99 of each of the last 20 seconds | 0.9 to 1.2 | 0.9 to 1.3 | 1.5 to 5,167 | |
+| longest wait | 519 | 20 | 5,218 | |
+| arrivals dropped or left out | 3.4% | 1.4% | 22% | under 5% |
+| the rate held | yes | yes | **no** | |
+| CPU a commit, µs | 172 | 170 | 192 | 100: missed |
+| device bytes a commit | 3,328 | 3,365 | 2,400 | |
+| peak of the side files, MB | 671 | 738 | 621 | |
+| reopening after all are killed | 335 | 329 | 461 | |
+| p99 of 200 processes at 100,000/s with faults, in the next 8 s | 57 | 22 | 3,590, and fell behind | 3: missed |
+
+**These runs cannot show whether this release is quicker or slower than 0.4.0 at the main job.** Between them, 0.4.0 had a p99 of 1.59, 40 and 562, at a steal of 22%, 11% and 67%, and held the rate each time.
+It took 174, 172 and 202 µs of CPU a commit. With 200 processes it fell behind each time, with a p99 of 3,657, 1,661 and 6,107.
+The journal has [where the slowest commits spend their time](tail.md), from single runs on 40 GB.
+
+A further comparison on 4 GB, of commit a21fe853, ran for 30 s with one seed and a new file each time. Steal was at most 1.3%. Only the p99 of each of the first 27 seconds was kept:
+
+| | 0.4.0 | this release |
+|---|---|---|
+| p99 of the median second | 1.70; 1.64; 1.52 | 1.75; 1.64; 3.83 |
+| p99 of the worst second | 4.10; 6.03; 11.67 | 7.54; 6.42; 37.75 |
+
+So this release is no quicker at the main job. Steal does not explain its third run, and the cause is not known.
+
+### Saturated, crowded and on a cloud volume, in 0.5.0
+
+These are short bursts of `wharf-bench gateway --gb 4` on another guest, where steal was at most 1.4%. They are of commit 14878e6a, which still had [two changes to the log's zeroing](tail.md#a-growing-log) that were then taken out.
+
+| options | figure | 0.4.0 | this release | aim |
+|---|---|---|---|---|
+| `--seconds 5` | thousands of commits/s | 82; 83; 82 | 84; 85; 83 | 130: missed. The hardware allows about 300 |
+| | p99 | 1.4; 1.4; 1.4 | 1.3; 1.3; 1.3 | |
+| | CPU a commit, µs | 130; 123; 127 | 121; 119; 129 | |
+| `--processes 200 --seconds 5` | thousands of commits/s | 106; 133; 123 | 145; 146; 138 | 250: missed. The hardware allows about 1,000 |
+| | p99 | 4.2; 2.9; 3.1 | 3.0; 2.9; 3.0 | |
+| `--processes 200 --rate 100000 --faults --seconds 8` | p99 | 29; 11; 15 | 11; 7.5; 15 | 3: missed |
+| `--rate 25000 --faults --seconds 8`, on the cloud volume | p99 | 19; 18; 22 | 21; 21; 20 | 11, twice the floor: missed |
+| | p50 | 3.8; 3.8; 4.5 | 4.1; 4.2; 4.3 | |
+| `--rate 25000 --pause 2 --situation many-keys@3` | the bystanders' p99 beside transactions of 10,000 keys | 2.3; 2.2; 2.6 | 2.3; 2.1; 2.6 | twice that without: met |
+| | the same before them | 3.2; 1.8; 1.7 | 2.2; 1.9; 2.3 | |
+| | the same after them | 1.2; 1.3; 1.5 | 1.6; 1.5; 1.4 | |
+| | p99 of all writers, most of whom conflict with them | 133; 134; 147 | 133; 141; 189 | |
+| `single-writer --seconds 1.5`, in place of `gateway` | commits/s | 5,180; 5,120; 4,754 | 5,092; 4,842; 5,048 | the ideal rate over 1.3: missed |
+| | the ideal rate | 7,121; 6,985; 7,520 | 7,840; 8,912; 8,830 | |
+| | p99 | 0.73; 0.72; 0.81 | 0.83; 0.97; 0.76 | |
+
+Every fixed rate held. The one load of 4 GB took 3.8 s, against 22 s in 0.4.0. On the main job's guest, 16 GB took 53 s, partly beside 0.4.0's load.
+
+The cloud volume is simulated. A cgroup caps the workers at 3,000 write requests and 125 MB a second, and a preloaded library makes each sync last 1 ms. Reads and the kernel's own write-back are not capped.
+
+### Figures on other pages, in 0.5.0
+
+These were taken on the same kind of guest, while this release was being made. Many are from one short run, and each page gives its method.
+
+| subject | result | aim |
+|---|---|---|
+| [Gets](prints.md#against-lmdb) | 0.72 to 0.82 of LMDB's rate on 4 GB, and 0.55 to 0.70 on an aged file | LMDB's rate: missed |
+| [Loads](written-once.md#figures) | 500 to 940 MB/s if sorted, which beats LMDB. Random values of 100 KB load at half its rate | |
+| [Pipelined commits](turn-budget.md#each-change-alone) | 375,000 a second on 2 GB | 500,000: missed |
+| [The feed](turn-budget.md#each-change-alone) | It takes 22% off the saturated rate | 15%: missed |
+| [Bystanders](turn-budget.md#bystanders) | Their p99 is unchanged by a compaction, 2.4 times as long beside a backup, and four times beside a transaction of 100 MB | twice: missed in two |
+| [A quorum](quorum-latency.md#figures), on one shared disk | p99 of 4.3 to 5.0 at 25,000/s with faults, and 44,000 to 45,000 commits/s saturated | 2.5 and 50,000: missed |
+| | A failover takes 0.54 s | 0.7 s: met |
+| [The archive](archive.md#figures) | It lags by at most 1.1 s, or 1.2 [on a busy host](#timing-050-on-a-busy-host) | 2 s: met |
+| | The writers' p99 is 1.5 times as long, and more if it shares their disk | 1.2 times: missed |
+
+There are also figures for [a quorum on three machines](quorum-on-real-machines.md), [thousands of processes](crowds.md), [SQLite's programs](../docs/guide/sqlite.md#speed) and [Node](../docs/reference/node.md#speed).
+
 ## Timing 0.5.0 on a busy host
 
-[The main job's runs](../docs/performance.md#the-main-job) met a busy host, and were not repeated. That steal caused their slow spells is our reading: it was counted for each round, and not by the second.
+[The main job's runs](#the-main-job-in-050) met a busy host, and were not repeated. That steal caused their slow spells is our reading: it was counted for each round, and not by the second.
 This release's first run was slow for its first 5 s only, just after a run of 0.4.0 that had fallen behind. The floor, which has no engine, rose in both.
 
 The last round ended with two minutes beside an archiver, on 2 GB at 25,000/s with faults, with the archive in memory. It was to show whether [the kept log's growth](archive.md#figures) raises the writers' p99, and it could not.

@@ -13,7 +13,7 @@ A figure is one run unless several are shown. **The largest file in any of these
 | There it has twice RocksDB's rate | Saturated for 10 s: 16,800† with p99 of 8.9 ms. RocksDB, freshly loaded and on a quieter host: 14,500 with 40 ms | missed | |
 | A checkpoint costs 20 times less at a terabyte's density | 12, 18 and 22 times on 2.5, 5 and 10 GB; 15 times over 1,000 checkpoints | nearly | [Trays](trays.md) |
 | Beside 4,000 idle processes, 200 open in 0.5 s, with no idle CPU | 0.19 to 0.20 s, and 0.016 cores, in 0.4.0 | met | [Shared locks](crowds.md) |
-| 4,000 workers have at most 1.5 times the p99 of 48 | Idle†: 21,800/s and 7.6 s behind, against a p99 of 3.6 ms. In 0.4.0: 7.4, 14 and 2,550 ms, against 1.2 to 1.8 | missed | [Below](#thousands-of-workers) |
+| 4,000 workers have at most 1.5 times the p99 of 48 | Idle, without faults: 108, 7.9 and 16 ms. Earlier, idle† with faults: 21,800/s and 7.6 s behind, against a p99 of 3.6 ms. In 0.4.0: 7.4, 14 and 2,550 ms, against 1.2 to 1.8 | missed | [Below](#thousands-of-workers) |
 | Open, commit once and close at twice SQLite's rate | Idle†, visits/s against SQLite's best: alone 111 to 117 and 598 to 631; 16 at once 1,932 and 919; 200 at once 1,015 and 1,088 | met only for 16 | [Fewer syncs and extents](short-and-small.md#nine-syncs-and-one-segment) |
 | Loads take LMDB's time, and large values read within 1.5 times that | In 0.5.0, sorted loads beat LMDB, and random large values took twice its time. Those read in 2.6 to 4.5 times its time | met for sorted loads | [Written once](written-once.md) |
 | An open database of one row takes 2 MB of disk and 1 MB of memory, and 1,000 open | 1.14 and 0.31 MB each, with two threads for all 1,000. Under a limit of 1,024 descriptors, 202 open | met, given 5,010 descriptors | [Small databases](short-and-small.md#a-thousand-databases) |
@@ -71,4 +71,5 @@ By arithmetic 4,000 of either kind need all the cores, and so starve the one tha
 | before, a second series | 13.9; 22.6; 27.7 | 5.5; 3.6; 3.4 |
 | for zeros too | 15.6; 23.5; 36.4 | 3.4; 3.0; 2.7 |
 
-Those gains are near the noise. **Whether this cures 4,000 workers is not known.**
+Those gains are near the noise. On commit f44051864, 4,000 workers then [held 25,000/s in three runs of 10 s](../docs/performance.md#saturated-and-crowded), with a p99 of 108, 7.9 and 16 ms.
+Those had no faults and a quieter host than the run that collapsed, so **they do not show that the naps are the cure.**

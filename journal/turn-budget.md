@@ -59,7 +59,7 @@ The bystanders' p99 in ms, before and during each, at 25,000 commits a second an
 | the first 5 s of a compaction | | 1.6; 1.4 |
 
 So only compaction stays within twice. The 100 MB transaction took 0.91 s against 0.59, and those who conflict with it wait that long. I did not find why the one of 10,000 keys did worse, and suspected its chunks' zeros.
-Played alone and in turn with 0.4.0, [it was no worse](../docs/performance.md#saturated-crowded-and-on-a-cloud-volume): 2.1 to 2.6 ms against 2.2 to 2.6.
+Played alone and in turn with 0.4.0, [it was no worse](performance-history.md#saturated-crowded-and-on-a-cloud-volume-in-050): 2.1 to 2.6 ms against 2.2 to 2.6.
 
 ## The interfaces
 
