@@ -37,7 +37,19 @@ Until then the third had held its rate for 47 minutes, and no worker had seen a 
 | 41 to 47 | 41; 180 | 738 | 19 | 76 to 96 |
 | 48 | 3,523 | 789 | 19 | 202 |
 
-**No attempt has yet lasted the whole hour.** A fourth, with commit f8fd6b775, had only begun when this was written.
+**A fourth attempt, with commit f8fd6b775, lasted the hour, held its rate, and had every answer right.** It made 17,981,894 commits through 3,600 kills and 18,000 pauses. Its p99 was 20 ms, and its p99.9 was 1.0 s.
+
+| its minutes | p99 of each, ms: median; worst | side files, MB | old versions, MB | the machine's load |
+|---|--:|--:|--:|--:|
+| 1 to 10 | 13; 86 | 243 | 4.2 | 41 to 123 |
+| 11 to 20 | 15; 2,382 | 327 | 4.5 | 94 to 196 |
+| 21 to 30 | 14; 124 | 428 | 4.7 | 110 to 207 |
+| 31 to 40 | 20; 106 | 503 | 4.8 | 162 to 260 |
+| 41 to 50 | 15; 44 | 596 | 4.9 | 83 to 234 |
+| 51 to 60 | 13; 39 | 671 | 5.1 | 48 to 90 |
+
+So p99 was no worse at the end, but **the side files were five times as large as after the first minute,** and had not levelled off. That fits [the window that widens with the commits](narrow-window.md), which the third attempt lacked.
+They stayed below that attempt's 738 MB. The stall in the twelfth minute was not traced.
 
 ## Overwrites beyond memory
 
