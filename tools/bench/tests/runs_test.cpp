@@ -45,9 +45,10 @@ TEST_F(Runs, BatchesGiveRightAnswersUnderFaults) {
   EXPECT_GT(run_correctly()["events_checked"], 0);
 }
 
+// The first commits wait for many syncs, so no one sync is blamed. The run must outlast the queue that they leave.
 TEST_F(Runs, ASlowDiskRaisesTheFloorAndGetsTheBlame) {
   settings_.rate = 20;
-  settings_.seconds = 1;
+  settings_.seconds = 4;
   slow_syncs_to(50 * millisecond_ns);
   const Json figures = gateway::run_gateway(settings_);
   slow_syncs_to(0);
