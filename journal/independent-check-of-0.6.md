@@ -70,3 +70,8 @@ It had no full disk, failed flush, damaged page, limit on address space, renamed
 
 Erased data; erases, as opposed to overwrites, on a full disk; the time to notice a dead exclusive holder, beyond the histories' timeouts; Node and SQLite; real containers and overlays; the sanitizers; files of gigabytes; more than 26 processes; zeros that land after their process has died.
 Writers died in the middle of drains, but nothing counted how often a background thread finished one, or whether the flood had a resident flusher. The builds were at `-O1`.
+
+## The released engine
+
+Both sets of checkers ran again, unchanged, after the last fix to the engine (commit 0a644807). One run failed, again that of short sessions on ext4 with no journal: after its first cut, one database had another's log, and was refused.
+Two runs on ext4 with failing flushes ended early, because the file system would not mount. All others passed.
