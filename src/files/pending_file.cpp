@@ -149,6 +149,32 @@ bool PendingFile::is_unfinished(const Path& path, const Path& target) {
   return path == usual_name(target) || is_random_name(path, target);
 }
 
+// Another file may get the name at the last moment, and a rename would destroy that unseen. An exchange can be undone.
+// A share may renumber the files that it renames, so there nothing would tell which one came back.
+bool PendingFile::replace(const File& judged) {
+  const platform::FileIdentity expected = judged.status().identity;
+  reached("pending_file.replaces");
+  // The lock keeps it from passing for a leftover while it has the temporary name.
+  if (file_.file_system() == platform::FileSystemKind::network ||
+      !judged.try_lock(pending_byte, 1, LockKind::shared) || !platform::exchange_names(file_.path(), path_)) {
+    platform::rename_file(file_.path(), path_);
+    return true;
+  }
+  reached("pending_file.exchanged");
+  if (platform::identity_at(file_.path()).value_or(expected) == expected) {
+    platform::remove_file(file_.path());
+    return true;
+  }
+  if (platform::identity_at(path_) != file_.status().identity ||
+      !platform::exchange_names(file_.path(), path_)) {
+    fail(Errc::busy, path_,
+         "changed hands while it was being replaced, and an earlier file of that name is now ",
+         file_.path().name(), "; move that away if it is needed, and try again");
+  }
+  file_.sync_directory(file_.path());
+  return false;
+}
+
 void PendingFile::publish(const Claim& claim) {
   writer_->sync();
   std::optional<File> replaced;  // its lock keeps openers out until the new name is durable
@@ -161,8 +187,7 @@ void PendingFile::publish(const Claim& claim) {
     if (!replaced) {
       published_ = platform::rename_to_free_name(file_.path(), path_);
     } else if (replaced->has_its_name()) {
-      platform::rename_file(file_.path(), path_);
-      published_ = true;
+      published_ = replace(*replaced);
     }
   }
   try {

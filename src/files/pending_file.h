@@ -53,6 +53,7 @@ class PendingFile {
 
  private:
   void check_is_ours() const;
+  bool replace(const platform::File& judged);  // false if another file has the name by now
 
   platform::Path path_;
   const std::unique_ptr<PacedWriter> writer_;

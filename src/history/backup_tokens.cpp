@@ -52,8 +52,16 @@ std::optional<BackupBase> find_backup_base(const Epoch& epoch, uint64_t database
 // Should two epochs match, it takes the older, which only makes the increment larger.
 std::optional<BackupBase> find_backup_base(const History& history, uint64_t database_id, uint64_t token) {
   std::optional<BackupBase> base;
+  // A cluster's epoch has no beginning in the log. Those before it may have another host's positions, which say nothing
+  // about the stamps in these files. An epoch that is missing from the list may have been a cluster's too.
+  bool has_own_positions = true;
+  std::optional<CommitNumber> next_first;
   history.search([&](const Epoch& epoch) {
-    if (const std::optional<BackupBase> found = find_backup_base(epoch, database_id, token)) base = found;
+    if (epoch.begin == no_position || next_first.value_or(epoch.last + 1) != epoch.last + 1)
+      has_own_positions = false;
+    next_first = epoch.first;
+    if (const std::optional<BackupBase> found = find_backup_base(epoch, database_id, token))
+      base = {found->taken_at, has_own_positions ? found->changes_from : no_position};
     return false;
   });
   return base;

@@ -15,10 +15,12 @@ namespace {
        "; give a full backup and then each of its increments, oldest first");
 }
 
-[[noreturn]] void fail_out_of_order(const BackupReader& reader, const Origin& under) {
+[[noreturn]] void fail_out_of_order(const BackupReader& reader, const Origin& under,
+                                    CommitNumber last_commit) {
   fail_order(reader.name(), "is out of order: it holds the changes from position ",
-             reader.header().changes_from, " to ", reader.header().position, ", but those from ",
-             under.position, " come next");
+             reader.header().changes_from, " to ", reader.header().position, " (commit ",
+             reader.header().history_end.commit, "), but those from ", under.position, " (commit ",
+             last_commit, ") come next");
 }
 
 [[noreturn]] void fail_other_versions(const BackupReader& reader) {
@@ -63,10 +65,11 @@ void BackupChain::check_next(const BackupReader& reader) const {
       (last_ && (last_->page_bytes != next.page_bytes || last_->segment_bytes != next.segment_bytes))) {
     fail_order(reader.name(), "is an increment of another database");
   }
-  if (was_made_for(next, under)) return;
+  const CommitNumber last_commit = last_ ? last_->history_end.commit : standby_.value().last_commit;
+  if (was_made_for(next, under, last_commit)) return;
   // One that was made for an earlier backup may fit too. The digests or the stamps decide about those.
-  if (number_of(next.changes_from) > under.position || next.position < under.position)
-    fail_out_of_order(reader, under);
+  if (number_of(next.changes_from) > under.position || ends_before(next, under, last_commit))
+    fail_out_of_order(reader, under, last_commit);
   if (next.is_sparse() && !is_in_history_of(reader, under)) {
     fail(Errc::corrupt, reader.name(),
          "needs other versions of its pages than those it is applied to, which are ",
@@ -113,7 +116,9 @@ void BackupChain::take(ByteSpan pages, uint32_t page_bytes, bool is_sparse, cons
     const PageHeader header = header_of(pages);
     Checksums& run = checksums_[header.id / run_pages];
     run.of[header.id % run_pages] = header.checksum;
-    run.stamps[header.id % run_pages] = header.stamp;
+    // No increment may take a lost page for unchanged.
+    const bool is_lost = is_marked_lost(pages.first(page_bytes), header.id);
+    run.stamps[header.id % run_pages] = is_lost ? last_position : header.stamp;
     const uint64_t bit = uint64_t{1} << header.id % run_pages;
     run.known |= bit;
     run.from_increment = is_sparse ? run.from_increment | bit : run.from_increment & ~bit;

@@ -13,6 +13,7 @@ class BackupChain {
   // A restored database that has not been written since. Increments may build on it, as on a full backup.
   struct Standby {
     Origin origin;
+    CommitNumber last_commit;
     PageReader* pages;
   };
   // Takes the pages of the resulting database. A later version of a page replaces an earlier one.

@@ -30,8 +30,15 @@ Origin origin_of(const BackupHeader& header) {
   return {0, header.database_id, header.position, header.next_since};
 }
 
-bool was_made_for(const BackupHeader& increment, const Origin& base) {
-  return increment.since == base.next_since && is_token(increment.next_since);
+// Only a token names one backup. Release 0.6 gave the same plain number to all that were allowed to go past damage.
+bool was_made_for(const BackupHeader& increment, const Origin& base, CommitNumber last_commit) {
+  return increment.since == base.next_since && is_token(increment.next_since) &&
+         (is_token(increment.since) || increment.history_end.commit >= last_commit);
+}
+
+// Positions differ between the hosts of a cluster, and backups from before release 0.3 number no commits.
+bool ends_before(const BackupHeader& backup, const Origin& other, CommitNumber last_commit) {
+  return backup.position < other.position || backup.history_end.commit < last_commit;
 }
 
 BackupInfo info_of(const BackupHeader& header) {
@@ -56,8 +63,19 @@ size_t BackupReader::read_some(MutableBytes into) {
 }
 
 void BackupReader::read_all(MutableBytes into) {
-  if (read_some(into) == into.size()) return;
-  fail(Errc::corrupt, name_, "is incomplete: it ends after ", info_.bytes,
+  if (read_some(into) != into.size()) fail_incomplete(info_.bytes);
+}
+
+void BackupReader::check_has_end() const {
+  const uint64_t size = file_->status().size;
+  BackupFrame last;
+  if (size < sizeof last || file_->read(size - sizeof last, mutable_bytes_of(last)) != sizeof last ||
+      last.kind != BackupFrame::end || last.count != 0 || last.digest != 0)
+    fail_incomplete(size);
+}
+
+void BackupReader::fail_incomplete(uint64_t bytes) const {
+  fail(Errc::corrupt, name_, "is incomplete: it ends after ", bytes,
        " bytes, so the backup was killed or cut short; use another");
 }
 

@@ -97,6 +97,8 @@ class BackupReader {
   bool next_backup();
   // False after the end frame.
   bool next_frame();
+  // Refuses a file that was cut short, by its last bytes alone. Not for a stream.
+  void check_has_end() const;
 
   const std::string& name() const { return name_; }
   const platform::File* file() const { return file_; }  // null for a stream; else `input` owns it
@@ -111,6 +113,7 @@ class BackupReader {
   void read_all(MutableBytes into);
   void read_epochs();
   void check_page(ByteSpan page, PageId id);
+  [[noreturn]] void fail_incomplete(uint64_t bytes) const;
   [[noreturn]] void fail_damaged() const;
 
   std::string name_;
@@ -135,7 +138,9 @@ std::optional<Origin> read_origin(const platform::File& file, uint64_t database_
 std::optional<Origin> parse_origin(ByteSpan bytes, uint64_t database_id);
 Origin origin_of(const BackupHeader& header);
 // Whether it is an increment on that very backup. It may have a lower position, if it is from a copy that was put back.
-bool was_made_for(const BackupHeader& increment, const Origin& base);
+// In these two, `last_commit` is that of the backup which the Origin describes.
+bool was_made_for(const BackupHeader& increment, const Origin& base, CommitNumber last_commit);
+bool ends_before(const BackupHeader& backup, const Origin& other, CommitNumber last_commit);
 BackupInfo info_of(const BackupHeader& header);
 
 }  // namespace wharf::ops

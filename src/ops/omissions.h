@@ -14,6 +14,16 @@ class Omissions {
     return !error;
   }
 
+  // The same for work that can be repeated, so that a failure which passes costs nothing.
+  bool spare_after_retries(const auto& work) {
+    for (int retries = 0; retries < retries_max; ++retries) {
+      if (!caught(work, Errc::corrupt, Errc::io)) return true;
+    }
+    return spare(work);
+  }
+
+  const std::optional<Error>& first() const { return first_; }
+
   void note(const Error& error) {
     if (!first_) first_ = error;
   }
@@ -25,6 +35,8 @@ class Omissions {
   }
 
  private:
+  static constexpr int retries_max = 2;
+
   std::optional<Error> first_;
 };
 

@@ -22,14 +22,17 @@ class PageCopier {
   // A branch above a damaged page keeps its separators, since new ones would come from that page.
   void copy_or_mark_lost(PageId id, Omissions& omissions) {
     PageRef page;
-    if (!omissions.spare([&] { page = pages_.read(id); })) {
+    if (!omissions.spare_after_retries([&] { page = pages_.read(id); })) {
+      has_lost_any_ = true;
       mark_lost(image_, id);
       return writer_.add_stored(image_);
     }
     ByteSpan bytes = bytes_in(page);
-    omissions.spare([&] { bytes = without_remains(page); });
+    omissions.spare_after_retries([&] { bytes = without_remains(page); });
     writer_.add_stored(bytes);
   }
+
+  bool has_lost_any() const { return has_lost_any_; }
 
  private:
   ByteSpan bytes_in(const PageRef& page) const { return {page.body() - sizeof(PageHeader), image_.size()}; }
@@ -54,6 +57,7 @@ class PageCopier {
   NodeFinder nodes_;
   Branches branches_;
   BackupWriter& writer_;
+  bool has_lost_any_ = false;
   std::vector<char> image_ = std::vector<char>(pages_.page_bytes());
 };
 
@@ -110,6 +114,13 @@ void copy_all_pages(PageReader& pages, const std::vector<tree::Run>& runs, Backu
       omissions != nullptr ? copier.copy_or_mark_lost(id, *omissions) : copier.copy(pages.read(id));
       meter.add(pages.page_bytes());
     }
+  }
+  // The nodes around a failed read were stored as they are. With no lost page, nothing else would tell anyone of that.
+  if (omissions == nullptr || copier.has_lost_any()) return;
+  if (const std::optional<Error>& error = omissions->first()) {
+    throw Error(error->code(),
+                concat(error->what(), ". No page is lost, but erased rows could not be kept out ",
+                       "of the backup; try again, and salvage the database if this lasts"));
   }
 }
 

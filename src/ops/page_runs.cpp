@@ -26,7 +26,12 @@ struct NodeMarker {
     nodes[id] = true;
   }
 
-  void descend(const auto& work) { omissions != nullptr ? void(omissions->spare(work)) : work(); }
+  void descend(const auto& read) {
+    if (omissions == nullptr) return mark_subtree(read().node);
+    std::optional<tree::HeldNode> held;
+    if (omissions->spare_after_retries([&] { held.emplace(read()); }))
+      omissions->spare([&] { mark_subtree(held.value().node); });
+  }
 
   void mark_subtree(const tree::Node& node) {
     meter.check_interrupted();
@@ -35,7 +40,7 @@ struct NodeMarker {
       if (node.level() == level_min + 1) {
         mark(node.child(index));
       } else {
-        descend([&] { mark_subtree(tree::read_child(pages, node, index).node); });
+        descend([&] { return tree::read_child(pages, node, index); });
       }
     }
   }
@@ -61,7 +66,7 @@ std::vector<bool> find_nodes(PageReader& pages, const std::vector<PageId>& roots
                              const Meter& meter, Omissions* omissions) {
   NodeMarker marker{pages, meter, level_min, omissions};
   for (const PageId root : roots) {
-    if (root != 0) marker.descend([&] { marker.mark_subtree(tree::read_node(pages, root).node); });
+    if (root != 0) marker.descend([&] { return tree::read_node(pages, root); });
   }
   return std::move(marker.nodes);
 }

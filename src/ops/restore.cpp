@@ -23,6 +23,7 @@ struct Target {
   bool ever_used;
   LogPosition horizon;
   std::optional<Origin> origin{};  // if it came from a restore
+  CommitNumber last_commit = 0;
 
   bool is_standby() const { return origin && !ever_used; }
   bool descends_from(uint64_t id) const { return database_id == id || (origin && origin->database_id == id); }
@@ -40,7 +41,8 @@ std::optional<Target> read_target(const File& file) {
       target = {old.database_id, old.ever_used, old.horizon, parse_origin(old.origin(), old.database_id)};
     } else if (const std::optional<FileHeader> header = read_file_header(file)) {
       const uint64_t id = header->identity.database_id;
-      target = {id, header->in_use.number != 0, header->closed.horizon, read_origin(file, id)};
+      target = {id, header->in_use.number != 0, header->closed.horizon, read_origin(file, id),
+                header->closed.history_end.commit};
     }
   };
   caught(read, Errc::corrupt, Errc::incompatible, Errc::io);
@@ -59,8 +61,8 @@ const char* objection_to_replacing(const File& file, const BackupHeader& backup)
   const std::optional<Target> target = read_target(file);
   if (!target) return "is damaged, or is not a Wharf database";
   if (target->is_standby_of(backup)) {
-    const bool is_newer =
-        target->origin->position > backup.position && !was_made_for(backup, *target->origin);
+    const bool is_newer = ends_before(backup, *target->origin, target->last_commit) &&
+                          !was_made_for(backup, *target->origin, target->last_commit);
     return is_newer ? "holds newer data than the backup" : nullptr;
   }
   if (target->database_id != backup.database_id) return "is another database than the backup's";
@@ -100,7 +102,7 @@ class Restore {
     const std::optional<Target> target = read_target(old);
     if (!target || !target->is_standby()) return std::nullopt;
     standby_ = RawPages::open(old);
-    return BackupChain::Standby{target->origin.value(), &standby_->reader()};
+    return BackupChain::Standby{target->origin.value(), target->last_commit, &standby_->reader()};
   }
 
   void apply(BackupReader& reader) {

@@ -117,7 +117,11 @@ void RestoreTarget::finish(PageId page_limit, uint64_t features, Origin origin, 
   file.write(Origin::offset, bytes_of(origin));
   const uint64_t full_size = allocate_first_reserve(file);
   const uint64_t size = file.status().size;
+  // It may have to give the name back, so nobody must commit to it before that is settled.
+  const bool is_locked =
+      file.file_system() != platform::FileSystemKind::network && Membership(file).try_be_first();
   new_->publish([&] { return claim(); });
+  if (is_locked) unrecorded("its close unlocks it too", [&] { Membership(file).withdraw(); });
   if (!old_) return;
   unrecorded("`wharf compact` names a log that stays", [&] { remove_log_of(*old_, file); });
   // The disk may have room for the whole reserve only once the replaced file is closed.

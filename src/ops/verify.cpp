@@ -47,6 +47,7 @@ BackupInfo verify_stream(const ReadBytes& input, const OnProgress& on_progress) 
 BackupInfo describe_backup(const std::filesystem::path& file) {
   ops::BackupReader reader = ops::read_backup_file(file);
   reader.next_backup();
+  reader.check_has_end();
   return ops::info_of(reader.header());
 }
 

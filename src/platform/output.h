@@ -31,5 +31,8 @@ Placed how_placed(const std::string& path, const File& file);
 
 // Like rename_file, but false if a file has that name.
 [[nodiscard]] bool rename_to_free_name(const Path& from, const Path& to);
+// Gives each of two files the other's name, in one step. False if either is missing, or the file system cannot do that.
+[[nodiscard]] bool exchange_names(const Path& one, const Path& other);
+std::optional<FileIdentity> identity_at(const Path& path);  // of whatever has that name
 
 }  // namespace wharf::platform

@@ -224,6 +224,20 @@ bool rename_to_free_name(const Path& from, const Path& to) {
   return true;
 }
 
+bool exchange_names(const Path& one, const Path& other) {
+  const At source(one), target(other);
+  if (renameat2(source.directory, source.name, target.directory, target.name, RENAME_EXCHANGE) == 0)
+    return true;
+  if (errno == EINVAL || errno == ENOENT || errno == ENOSYS || errno == EPERM) return false;
+  fail_with(errno, one, concat("rename it to ", other.name()).c_str());
+}
+
+std::optional<FileIdentity> identity_at(const Path& path) {
+  const At at(path);
+  const std::optional<FileStatus> status = status_of(at.directory, at.name);
+  return status ? std::optional(status->identity) : std::nullopt;
+}
+
 Placed how_placed(const std::string& path, const File& file) {
   const Walk walk(path, file.path());
   const struct statx directory = walk.here();

@@ -135,6 +135,16 @@ void FileSystem::rename(const std::string& from, const std::string& to) {
   moved->file.rename(to);
 }
 
+bool FileSystem::exchange(const std::string& one, const std::string& other) {
+  Inode* moved = find(one);
+  Inode* replaced = find(other);
+  if (moved == nullptr || replaced == nullptr) return false;
+  renames_.push_back({moved, one, replaced});
+  moved->file.rename(other);
+  replaced->file.rename(one);
+  return true;
+}
+
 void FileSystem::unlink(const std::string& path) {
   if (renames_.size() >= unsynced_renames_max) sync_directory();
   renames_.push_back({nullptr, path, find(path)});
@@ -147,6 +157,8 @@ void FileSystem::drop_name(const std::string& path) {
 
 void FileSystem::undo(const Rename& rename) {
   drop_name(rename.from);
+  if (rename.moved != nullptr && rename.replaced != nullptr)
+    rename.replaced->file.rename(rename.moved->file.name());
   if (rename.moved != nullptr) rename.moved->file.rename(rename.from);
   if (rename.moved != nullptr) rename.moved->flagged = true;  // it was cleared after the rename, if at all
   if (rename.replaced != nullptr) rename.replaced->linked = true;

@@ -65,6 +65,7 @@ class FileSystem {
                                                             platform::ByteRange range);
 
   void rename(const std::string& from, const std::string& to);
+  bool exchange(const std::string& one, const std::string& other);  // false if either is missing
   void unlink(const std::string& path);
   void sync_directory();
   void cut_power(Random& random);  // nothing may be open

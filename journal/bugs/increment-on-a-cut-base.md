@@ -1,0 +1,11 @@
+# An increment on a base that was cut short succeeded
+
+**Found by** a tester (a model): `ordinary/increment-on-a-cut-base-succeeds`. The increment could never be restored.
+
+**Cause.** `describe_backup`, which gives every interface the base's token, read only the header.
+
+**Fix.** It also checks that the file ends with an end frame. Damage inside the base is still for `verify` to find.
+
+**Cost.** One small read.
+
+**Test.** `BackupOrder.ABaseThatWasCutShortGivesNoTokenForAnIncrement`.

@@ -1,0 +1,202 @@
+// Backups that must not be taken for each other's, and files that a backup must not replace.
+#include "api/state.h"
+#include "operations/fixture.h"
+#include "ops/backup_format.h"
+#include "ops/page_copier.h"
+#include "ops/page_runs.h"
+#include "replica/copy_receiver.h"
+#include "replica/copy_sender.h"
+#include "replica/replica.h"
+
+namespace wharf::test {
+namespace {
+
+class BackupOrder : public testing::Test {
+ protected:
+  std::string file(const std::string& name) const { return dir_.file(name); }
+  Database open(const std::string& name) const {
+    Options options = tiny_options();
+    options.local_reads = true;
+    return Database::open(file(name), options);
+  }
+  static Pager& pager_of(const Database& database) {
+    return Database::State::engine_behind(database).pager();
+  }
+  void set_day(const std::string& name, const std::string& day) { put_rows(open(name), "t", {{"day", day}}); }
+  std::string day_in(const std::string& name) const { return contents_of(open(name).snapshot())["t"]["day"]; }
+  BackupInfo back_up(const std::string& name, const std::string& to, const BackupOptions& options = {}) {
+    Database database = open(name);
+    return backup(database, file(to), options);
+  }
+
+  // Changes a backup's header, and seals its frames again.
+  void edit_header(const std::string& name, const std::function<void(ops::BackupHeader&)>& edit) {
+    std::string bytes = read_file(file(name));
+    auto header = load<ops::BackupHeader>(bytes.data());
+    edit(header);
+    seal(mutable_bytes_of(header), 0);
+    store(bytes.data(), header);
+    uint64_t seed = header.checksum;
+    for (size_t at = sizeof header; at < bytes.size();) {
+      seal(MutableBytes(&bytes[at], sizeof(ops::BackupFrame)), seed);
+      const auto frame = load<ops::BackupFrame>(&bytes[at]);
+      seed = frame.checksum;
+      at += sizeof frame + (frame.kind == ops::BackupFrame::stored ? frame.count * header.page_bytes : 0);
+    }
+    write_file(file(name), bytes);
+  }
+
+  void expect_only_this_weeks_increment_fits(bool as_release_0_6) {
+    constexpr uint64_t old_number = 2;
+    const auto take_full = [&] {
+      const BackupInfo full = back_up("db", "monday", {.allow_damage = true});
+      if (as_release_0_6)
+        edit_header("monday", [](ops::BackupHeader& header) { header.next_since = old_number; });
+      return as_release_0_6 ? old_number : full.next_since;
+    };
+    set_day("db", "first monday");
+    const uint64_t since = take_full();
+    set_day("db", "first tuesday");
+    back_up("db", "tuesday", {.since = since});
+    restore({file("monday"), file("tuesday")}, file("first week"));
+    EXPECT_EQ(day_in("first week"), "first tuesday");
+
+    set_day("db", "second monday");
+    take_full();
+    restore({file("monday")}, file("spare"));
+    const auto is_refused = FailsWith(Errc::invalid_argument, "out of order");
+    EXPECT_THAT([&] { verify_backups({file("monday"), file("tuesday")}); }, is_refused);
+    EXPECT_THAT([&] { restore({file("monday"), file("tuesday")}, file("new")); }, is_refused);
+    EXPECT_THAT([&] { restore({file("tuesday")}, file("spare")); }, is_refused);
+    EXPECT_EQ(day_in("spare"), "second monday");
+  }
+
+  TempDir dir_;
+};
+
+TEST_F(BackupOrder, LastWeeksIncrementDoesNotFitABackupThatAllowedDamage) {
+  expect_only_this_weeks_increment_fits(false);
+}
+
+TEST_F(BackupOrder, SuchAChainOfRelease06RestoresWholeAndOnlyInOrder) {
+  expect_only_this_weeks_increment_fits(true);
+}
+
+// The hosts of a cluster have the same commits at different positions.
+TEST_F(BackupOrder, AnOlderBackupWithAHigherPositionDoesNotTakeASpareBack) {
+  set_day("db", "monday");
+  const BackupInfo monday = back_up("db", "monday");
+  back_up("db", "increment", {.since = monday.position});
+  set_day("db", "tuesday");
+  const Position position = back_up("db", "tuesday").position;
+  restore({file("tuesday")}, file("spare"));
+  for (const char* name : {"monday", "increment"}) {
+    edit_header(name, [&](ops::BackupHeader& header) { header.position = position + 4096; });
+    EXPECT_THAT([&] { restore({file(name)}, file("spare")); }, FailsWith(Errc::invalid_argument)) << name;
+  }
+  EXPECT_EQ(day_in("spare"), "tuesday");
+}
+
+TEST_F(BackupOrder, AnIncrementOnAnotherHostsBackupFromBeforeTheClusterHasEveryCommit) {
+  using replica::Confirming;
+  put_rows(open("a"), "t", numbered_rows(200, 100));
+  fs::copy_file(file("a"), file("b"));
+  for (int session = 0; session < 30; ++session) set_day("a", "lone");  // each raises a's positions
+  const BackupInfo full = back_up("a", "full");
+  for (int session = 0; session < 2; ++session) set_day("a", std::to_string(session));
+  {
+    const Database a = open("a");
+    Database b = open("b");
+    replica::Replica a_relay(pager_of(a)), b_relay(pager_of(b));
+    b_relay.allow_writes(false);
+    a_relay.begin_epoch(1, Confirming::alone);
+    const TempDir home;
+    replica::CopyReceiver receiver(home.path(), &pager_of(b),
+                                   {b_relay.confirmed(), b.snapshot().point().epoch});
+    receiver.take(0, replica::CopySender(pager_of(a), a_relay).read(0, {}, 1 << 24).bytes);
+    receiver.install_into(b_relay);
+    b_relay.begin_epoch(2, Confirming::alone);
+    put_rows(b, "t", {{"day", "new"}});
+    b_relay.leave();
+  }
+  back_up("b", "increment", {.since = full.next_since});
+  restore({file("full"), file("increment")}, file("restored"));
+  EXPECT_EQ(day_in("restored"), "new");
+}
+
+TEST_F(BackupOrder, ABaseThatWasCutShortGivesNoTokenForAnIncrement) {
+  put_rows(open("db"), "t", numbered_rows(50, 100));
+  back_up("db", "full");
+  for (uint64_t size = fs::file_size(file("full")) - 1; size > 100; --size) {
+    fs::resize_file(file("full"), size);
+    ASSERT_THAT([&] { describe_backup(file("full")); }, FailsWith(Errc::corrupt, "incomplete")) << size;
+  }
+}
+
+TEST_F(BackupOrder, ADatabaseThatGetsTheTargetsNameAtTheLastMomentIsKept) {
+  set_day("db", "monday");
+  back_up("db", "monday");
+  for (const bool restores : {false, true}) {
+    fs::remove(file("target"));
+    write_file(file("target"), "");
+    const std::unique_ptr<Child> child = stop_child_at("pending_file.replaces", [&] {
+      EXPECT_THAT([&] { restores ? restore({file("monday")}, file("target")) : back_up("db", "target"); },
+                  FailsWith(Errc::invalid_argument));
+    });
+    set_day("other", "another database's");
+    fs::rename(file("other"), file("target"));
+    child->resume();
+    EXPECT_TRUE(child->succeeds());
+    EXPECT_EQ(day_in("target"), "another database's");
+    EXPECT_FALSE(fs::exists(file("target.wharf-partial")));
+  }
+}
+
+// Fails `count` reads in a row.
+class FailingPages final : public PageReader {
+ public:
+  FailingPages(PageReader& pages, int first, int count)
+      : PageReader(pages.body_bytes(), pages.path()), pages_(pages), past_(-first), count_(count) {}
+
+  PageRef read(PageId id) override {
+    if (++past_ > 0 && past_ <= count_) fail(Errc::io, path(), "cannot read");
+    return pages_.read(id);
+  }
+  void prefetch(PageId /*first*/, uint32_t /*count*/) override {}
+  void read_into(PageId id, MutableBytes body) override { pages_.read_into(id, body); }
+  bool has_failed() const { return past_ > 0; }
+
+ private:
+  PageReader& pages_;
+  int past_, count_;
+};
+
+TEST_F(BackupOrder, ABackupThatAllowsDamageAndLosesNoPageHoldsNoErasedValue) {
+  Database database = open("db");
+  Rows rows = numbered_rows(60, 40);
+  for (uint64_t row = 0; row < 60; row += 5) rows[key_of(row)] = "SECRET" + std::string(30, '.');
+  put_rows(database, "t", rows);
+  database.update([](Transaction& txn) {
+    for (uint64_t row = 0; row < 60; row += 5) txn.erase(txn.create_table("t"), key_of(row));
+  });
+  const Pager::LanePtr lane = pager_of(database).lane();
+  lane->pin(Start::durable);
+  for (const int count : {1, 3}) {
+    for (int first = 0;; ++first) {
+      FailingPages pages(*lane, first, count);
+      std::string bytes;
+      const WriteBytes output = [&](Bytes more) { bytes += more; };
+      ops::BackupWriter writer(output, {}, {});
+      ops::Meter meter(file("db"), full_speed);
+      ops::Omissions omissions;
+      const auto copy = [&] { copy_all_pages(pages, tree::runs_in_use(*lane), writer, meter, &omissions); };
+      if (!caught(copy, Errc::io) && writer.finish().lost_pages == 0) {
+        ASSERT_EQ(bytes.find("SECRET"), std::string::npos) << count << " from " << first;
+      }
+      if (!pages.has_failed()) break;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace wharf::test
