@@ -185,6 +185,7 @@ TEST_F(DropIn, AHandleFollowsItsNameWhenAnotherEnvironmentRecreatesIt) {
 
 TEST_F(DropIn, AKilledWriterAndReaderLeaveNothingBehind) {
   const pid_t child = fork();
+  ASSERT_GE(child, 0);
   if (child == 0) {
     begin(MDB_RDONLY);
     put(begin(), "k", "never committed");

@@ -24,6 +24,7 @@ class ForkingCallback : public Api {
       int forks = 0;
       const auto callback = [&] {
         const pid_t child = fork();
+        ASSERT_GE(child, 0);
         if (child == 0) {
           alarm(patience.count());
           if (throws) throw NoHelper{};

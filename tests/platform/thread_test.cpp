@@ -58,6 +58,7 @@ TEST_F(Application, AChildMadeWithoutForkHandlersIsLikeAnyOther) {
     put_rows(*database, "t", rows_["t"]);
     std::optional<Snapshot> snapshot = database->snapshot();
     const auto child = static_cast<pid_t>(syscall(SYS_clone, SIGCHLD, 0, 0, 0, 0));
+    ASSERT_GE(child, 0);
     if (child == 0) {
       EXPECT_THAT([&] { return snapshot->find_table("t"); }, FailsWith(Errc::invalid_argument, "fork"));
       snapshot.reset();
