@@ -93,7 +93,7 @@ void Connection::update(uint64_t call) {
   commit(call, [this, call](wharf_ticket* ticket) {
     auto body = [&](wharf_txn* txn) -> wharf_status {
       loop_->post([this, call, txn] { run_body(call, txn); });
-      return writer_.await_return() ? WHARF_OK : WHARF_INTERRUPTED;
+      return writer_.await_return() && body_threw_.has_value() ? WHARF_OK : WHARF_INTERRUPTED;
     };
     const auto enter = [](void* context, wharf_txn* txn) {
       return (*static_cast<decltype(body)*>(context))(txn);
@@ -102,21 +102,24 @@ void Connection::update(uint64_t call) {
   });
 }
 
-// Only JavaScript says that a body has ended well. One that is cut short, as in a worker that is terminated, rolls back.
+// Only `end_body` says how a body ended, since the call also runs the program's queued ticks and throws what they throw.
+// A body that is cut short, as in a worker that is terminated, rolls back and fails its update.
 void Connection::run_body(uint64_t call, wharf_txn* txn) {
   std::optional<uint64_t> view;
-  const auto give_back = [&](bool commits) {
+  body_threw_.reset();
+  const auto give_back = [&] {
     if (view) views.remove(*view);
-    if (!commits) wharf_end(txn);
+    if (body_threw_.value_or(true)) wharf_end(txn);
     if (writer_.give_back()) loop_->stay_awake(hand_over_wait());
   };
   try {
     view = views.add({txn});
-    give_back(js_.truth(loop_->call("runBody", {js_.number(call), js_.number(*view)})));
+    loop_->call("runBody", {js_.number(call), js_.number(*view)});
   } catch (const std::exception&) {
-    give_back(false);
+    give_back();
     throw;
   }
+  give_back();
 }
 
 }  // namespace wharf::node

@@ -53,6 +53,7 @@ class Connection {
   Registry<View> views{"snapshot or transaction"};
   Registry<std::shared_ptr<wharf_records>> records{"table of records"};
   Registry<std::shared_ptr<wharf_feed>> feeds{"feed"};
+  void end_body(bool threw) { body_threw_ = threw; }
 
  private:
   void take_events();
@@ -60,7 +61,8 @@ class Connection {
 
   Js js_;
   std::shared_ptr<Handle> handle_;
-  Loop* loop_ = nullptr;  // null once detached
+  std::optional<bool> body_threw_;  // the writer reads it once it has its transaction back
+  Loop* loop_ = nullptr;            // null once detached
   std::mutex waits_mutex_;
   std::unordered_map<uint64_t, uint64_t> calls_by_wait_;
   Writer writer_;

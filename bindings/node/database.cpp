@@ -59,6 +59,11 @@ napi_value keep_alive(const Call& call) {
   return nullptr;
 }
 
+napi_value end_body(const Call& call) {
+  Connection::of(call).end_body(call.truth(call[1]));
+  return nullptr;
+}
+
 napi_value table(const Call& call) {
   const std::string name = call.name(call[1], "a table's name");
   return in_background(call, [name, handle = Connection::of(call).handle()]() -> Finish {
@@ -149,6 +154,7 @@ void export_database(const Js& js, napi_value exports) {
                     {"keepAlive", keep_alive},
                     {"table", table},
                     {"update", update},
+                    {"endBody", end_body},
                     {"commit", commit},
                     {"write", write},
                     {"expectCommit", expect_commit},

@@ -30,11 +30,14 @@ class FeedWatch final : public Watch {
     const LogPosition since = std::exchange(seen_, pager_.confirmed());
     if (!telltales_.empty() && are_unchanged(pager_.log().region(), telltales_, since))
       return {Change::Kind::none, number_of(seen_)};
+    telltales_.clear();  // first, so that a look that fails is made again
     const Pager::LanePtr lane = pager_.lane();
     seen_ = lane->pin(Start::durable);
-    telltales_.clear();
-    NotingReader pages(*lane, telltales_);
-    return {has_news(pages) ? Change::Kind::certain : Change::Kind::none, number_of(seen_)};
+    std::vector<PageId> read;
+    NotingReader pages(*lane, read);
+    const Change::Kind kind = has_news(pages) ? Change::Kind::certain : Change::Kind::none;
+    telltales_ = std::move(read);
+    return {kind, number_of(seen_)};
   }
   std::span<const PageId> telltales() const override { return telltales_; }
 

@@ -286,8 +286,7 @@ class RowWatch final : public Watch {
 
   std::optional<Change> follow_log() {
     const LogPosition durable = pager_.confirmed();
-    const bool untouched = has_few_telltales() && !pager_.log().reset().has_forgotten_since(seen_) &&
-                           are_unchanged(pager_.log().region(), telltales_, seen_);
+    const bool untouched = has_few_telltales() && are_unchanged(pager_.log().region(), telltales_, seen_);
     Commits commits(pager_.log(), untouched ? durable : seen_, durable);
     std::optional<Commit> commit = commits.next();
     if (commits.is_lost()) return std::nullopt;

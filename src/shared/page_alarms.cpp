@@ -19,10 +19,15 @@ uint32_t channel_of(PageId page) {
   return 1U << std::min(page % 32, last_channel - 1);
 }
 
+// Enough to sleep on for a while. A forgetting can stay ahead of `since` until the next commit, and must not make a watcher spin.
+bool have_no_entry(const Region& region, std::span<const PageId> pages, LogPosition since) {
+  return std::ranges::all_of(pages, [&](PageId id) { return region.bucket(id).key() < since; });
+}
+
 }  // namespace
 
 bool are_unchanged(const Region& region, std::span<const PageId> pages, LogPosition since) {
-  return std::ranges::all_of(pages, [&](PageId id) { return region.bucket(id).key() < since; });
+  return have_no_entry(region, pages, since) && region->reset.forgotten_at.load() < since;
 }
 
 void sleep_while_unchanged(const Region& region, std::span<const PageId> pages, LogPosition since,
@@ -35,11 +40,11 @@ void sleep_while_unchanged(const Region& region, std::span<const PageId> pages, 
 }
 
 bool set_alarms(const Region& region, std::span<const PageId> pages, LogPosition since) {
-  if (!are_unchanged(region, pages, since)) return false;
+  if (!have_no_entry(region, pages, since)) return false;
   region->alarms.ever_set.raise(1);
   for (const PageId page : pages) alarm_of(region, page).raise(1);
   reached("watch.alarms_set");
-  return are_unchanged(region, pages, since);
+  return have_no_entry(region, pages, since);
 }
 
 void sleep_until_any_alarm(const Region& region, uint32_t signal, platform::Nanos longest) {

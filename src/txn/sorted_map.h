@@ -127,13 +127,15 @@ class SortedMap {
     on_change([this, leaf = &*place.leaf_, index = place.index_] { leaf->remove(index), --size_; });
   }
 
-  // Returns the next entry.
+  // Returns the next entry. It needs no memory, so only `on_change` can fail.
   Iterator erase(Iterator place, const auto& on_change) {
     const Leaf* const leaf = &*place.leaf_;
     const Iterator next = place.index_ + 1 < leaf->count ? place : Iterator(std::next(place.leaf_), 0);
     if (leaf->count == 1) {
-      auto* const node = leaves_.get_allocator().template allocate_object<typename Leaves::node_type>();
-      std::construct_at(node, leaves_.extract(place.leaf_));
+      using Node = typename Leaves::node_type;  // it waits in the leaf's unused entries
+      static_assert(sizeof(Node) <= sizeof(Entry) * (leaf_entries_min - 1) &&
+                    alignof(Node) <= alignof(Entry));
+      Node* const node = new (leaf->entries + 1) Node(leaves_.extract(place.leaf_));
       --size_;
       find_last();
       on_change([this, node] { leaves_.insert(std::move(*node)), ++size_, find_last(); });

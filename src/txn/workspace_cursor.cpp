@@ -62,11 +62,13 @@ bool WorkspaceCursor::seek_past_gap(std::optional<Bytes> key, Direction directio
     return gap && gap->table == table_.id && gap->from == key && gap->is_forward == is_forward &&
            gap->revivals == revivals && gap->to >= range_.begin && (!range_.end || gap->to <= *range_.end);
   };
-  if (fits(writes.last_gap())) gap_ = writes.last_gap();
+  // Each gap is made whole and then moved into place, since half of one would skip rows.
+  if (fits(writes.last_gap())) gap_ = Gap(*writes.last_gap());
   if (!start_at(gap_ && fits(gap_) ? std::optional<Bytes>(gap_->to) : key, direction, false)) return false;
-  gap_ = {std::optional<std::string>(key), is_forward, std::string(merged_.key()), table_.id, revivals};
-  if (!is_forward) gap_->to.push_back('\0');
-  writes.last_gap() = gap_;
+  Gap gap{std::optional<std::string>(key), is_forward, std::string(merged_.key()), table_.id, revivals};
+  if (!is_forward) gap.to.push_back('\0');
+  writes.last_gap() = Gap(gap);
+  gap_ = std::move(gap);
   return true;
 }
 

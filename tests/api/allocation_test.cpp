@@ -3,6 +3,7 @@
 #include <new>
 
 #include "api/fixture.h"
+#include "txn/sorted_map.h"
 
 namespace {
 
@@ -192,6 +193,41 @@ TEST_F(Allocation, AFailureInAWarmHandleIsToldTruly) {
     ASSERT_EQ(told, Told::committed) << "commit " << committed;
   }
   db().update([&](Transaction& transaction) { EXPECT_EQ(counter_in(transaction, table_, "count"), 500); });
+}
+
+// The trees of a load share one queue of pages.
+TEST_F(Allocation, ASwitchOfTablesThatFailsLeavesItsLoadWhole) {
+  const Rows expected = numbered_rows(1500, 100);
+  const Table second = db().table("second");
+  Told told = Told::not_committed;
+  for (int64_t failing = 0; told != Told::committed; ++failing) {
+    db().update([&](Transaction& transaction) { transaction.erase(table_, Range{}); });
+    BulkLoader loader = db().bulk_load(table_);
+    for (const auto& [key, value] : expected) loader.append(key, value);
+    allocations_until_failure = failing;
+    told = attempt([&] { loader.switch_to(second); });
+    if (std::exchange(allocations_until_failure, -1) < 0) told = Told::not_committed;
+    loader.commit();
+    ASSERT_TRUE(rows() == expected) << "allocation " << failing;
+  }
+}
+
+// With no savepoint there is no way back, so a range erase must not fail once it has begun to remove rows.
+TEST_F(Allocation, RemovingATransactionsOwnRowsNeedsNoMemory) {
+  struct Scarce : std::pmr::monotonic_buffer_resource {
+    void* do_allocate(size_t bytes, size_t alignment) override {
+      if (is_used_up) throw std::bad_alloc();
+      return monotonic_buffer_resource::do_allocate(bytes, alignment);
+    }
+    bool is_used_up = false;
+  } memory;
+  const Rows own = numbered_rows(500, 1);
+  const auto no_undo = [](const auto& /*step*/) {};
+  txn::SortedMap<int> map(&memory);
+  for (const auto& [key, value] : own) map.assign(key, 0, std::identity(), no_undo);
+  memory.is_used_up = true;
+  for (auto row = map.begin(); row != map.end();) row = map.erase(row, no_undo);
+  EXPECT_TRUE(map.empty());
 }
 
 }  // namespace

@@ -8,6 +8,7 @@ const { once } = require('node:events');
 const { mkdtempSync, readdirSync, rmSync } = require('node:fs');
 const { tmpdir } = require('node:os');
 const { join } = require('node:path');
+const { Readable } = require('node:stream');
 const { test } = require('node:test');
 const { promisify } = require('node:util');
 const { Worker } = require('node:worker_threads');
@@ -335,4 +336,35 @@ testOnDatabase('reports name a conflict, count commits and measure tables', asyn
   assert.deepEqual(await db.tableSizes({ exact: true }), [
     { name: 't', rows: 1, bytes: 4096, exact: true, damaged: false },
   ]);
+});
+
+testOnDatabase('an update commits though a tick throws just after its body', async (fixture) => {
+  const said = await runProcess(
+    fixture.path,
+    `process.on('uncaughtException', (error) => console.log(error.message));
+     await db.update((txn) => {
+       txn.put(table, 'k', 'v');
+       for (const name of ['one', 'two']) process.nextTick(() => { throw new Error(name); });
+     });
+     await db.close();`,
+  );
+  assert.deepEqual(keysIn(fixture), ['k']);
+  assert.deepEqual(said.trim().split('\n').sort(), ['one', 'two']);
+});
+
+testOnDatabase('writes and ranges of the wrong kind are refused', async (fixture) => {
+  const { db, table } = fixture;
+  const write = { type: 'put', table, key: 'new', value: 'v' };
+  await db.put(table, 'kept', 'v');
+  /** @type {any[]} */
+  const batches = [write, Promise.resolve([write]), Readable.from([write]), 1, ''];
+  for (const writes of batches) await assert.rejects(db.batch(writes), TypeError);
+  /** @type {any[]} */
+  const ranges = [Promise.resolve({ prefix: 'old' }), new Map([['prefix', 'old']]), [], new Date(), /old/];
+  for (const range of ranges)
+    await assert.rejects(
+      db.update((txn) => txn.eraseRange(table, range)),
+      TypeError,
+    );
+  assert.deepEqual(keysIn(fixture), ['kept']);
 });

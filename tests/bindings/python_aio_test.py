@@ -5,6 +5,7 @@ import tempfile
 import threading
 import unittest
 from pathlib import Path
+from unittest import mock
 
 import wharf
 import wharf.aio
@@ -30,6 +31,30 @@ class Aio(unittest.IsolatedAsyncioTestCase):
         task = asyncio.create_task(call)
         await asyncio.sleep(0)
         return task
+
+    async def test_a_cancelled_update_commits_nothing_though_the_loop_is_busy(self):
+        go_on, has_passed = threading.Event(), threading.Event()
+        first = await self.start(self.db.update(lambda txn: go_on.wait(120)))
+        cancelled = await self.start(self.put(b"cancelled"))
+        last = await self.start(self.db.update(lambda txn: has_passed.set()))
+        self.assertTrue(cancelled.cancel())
+        go_on.set()
+        self.assertTrue(has_passed.wait(120))
+        await asyncio.gather(first, last, self.put(b"later"))
+        self.assertEqual(self.rows(), {b"later": b"v"})
+
+    async def test_a_failure_after_a_commit_is_ordered_leaves_its_outcome_unknown(self):
+        with mock.patch.object(self.db, "_notifier") as notifier:
+            notifier.expect_durable.side_effect = wharf.StorageError("cannot start a thread")
+            with self.assertRaisesRegex(wharf.OutcomeUnknownError, "cannot start a thread"):
+                await self.put(b"ordered")
+        await self.put(b"later")
+        self.assertIn(b"ordered", self.rows())
+
+    async def test_a_commit_needs_no_new_thread_of_pythons(self):
+        with mock.patch.object(threading.Thread, "start", side_effect=RuntimeError("can't start new thread")):
+            await self.put(b"k")
+        self.assertEqual(self.rows(), {b"k": b"v"})
 
     async def test_many_updates_of_one_key_each_count_once_and_are_seen_when_they_return(self):
         def count(txn):

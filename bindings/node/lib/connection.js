@@ -85,7 +85,7 @@ class Connection {
     } catch (error) {
       call.run = { threw: true, error };
     }
-    return !call.run.threw;
+    native.endBody(this.handle, call.run.threw === true);
   }
 
   async #track(start) {

@@ -116,6 +116,8 @@ class Database {
   }
 
   async batch(writes) {
+    if (typeof writes !== 'object' || typeof writes?.[Symbol.iterator] !== 'function')
+      throw new TypeError('the writes must be an array, or another iterable that is not asynchronous');
     await this.#connection.commit(native.write, Array.from(writes, writeOf));
   }
 

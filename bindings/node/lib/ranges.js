@@ -22,9 +22,14 @@ function intersect([begin, end], [otherBegin, otherEnd]) {
   return [sorted(begin, otherBegin).at(-1), sorted(end, otherEnd)[0]];
 }
 
+// A promise, a Map or an array has none of the expected properties, and so would pass for no limit at all.
+function isPlainObject(value) {
+  return Object.prototype.toString.call(value) === '[object Object]' && typeof value.then !== 'function';
+}
+
 // A misspelt bound would widen the range, and so what is erased.
 function checkNames(options, names) {
-  if (typeof options !== 'object' || options === null || options instanceof Uint8Array)
+  if (!isPlainObject(options))
     throw new TypeError(`the options must be an object with any of ${names.join(', ')}`);
   const unknown = Object.keys(options).find((name) => !names.includes(name));
   if (unknown !== undefined) throw new TypeError(`"${unknown}" is none of the options ${names.join(', ')}`);
@@ -44,4 +49,4 @@ function limitOf({ limit = Infinity }) {
   throw new TypeError('a limit must be a whole number, and not negative');
 }
 
-module.exports = { boundsOf, checkNames, intersect, keyAfter, limitOf, toBuffer };
+module.exports = { boundsOf, checkNames, intersect, isPlainObject, keyAfter, limitOf, toBuffer };

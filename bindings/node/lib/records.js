@@ -2,7 +2,7 @@
 'use strict';
 
 const { native } = require('./connection');
-const { checkNames, limitOf } = require('./ranges');
+const { checkNames, isPlainObject, limitOf } = require('./ranges');
 const { viewOf } = require('./transactions');
 
 function keyOf(key) {
@@ -10,7 +10,7 @@ function keyOf(key) {
 }
 
 function entriesOf(fields) {
-  if (typeof fields !== 'object' || fields === null || Symbol.iterator in fields)
+  if (!isPlainObject(fields) || Symbol.iterator in fields)
     throw new TypeError('the fields must be an object, by column');
   return Object.entries(fields);
 }

@@ -11,6 +11,7 @@ import os
 import weakref
 from collections.abc import AsyncGenerator, Callable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from typing import Any, Literal, TypeVar
 
 import wharf
@@ -44,6 +45,8 @@ class Database:
         self._loop = asyncio.get_running_loop()
         self._notifier = wharf.Notifier(blocking)
         self._writer = ThreadPoolExecutor(1, "wharf")
+        # This starts the thread. If a commit failed to start it, that commit would still run later.
+        self._writer.submit(lambda: None)
         self._waits: dict[int, asyncio.Future[Change]] = {}
         self._commits: set[asyncio.Future[None]] = set()
         self._feeds: weakref.WeakSet[wharf.Feed] = weakref.WeakSet()
@@ -68,32 +71,30 @@ class Database:
 
         If it is cancelled before the body has ended, nothing is committed. After that, the commit goes on.
         """
-        is_wanted = True
         failure: Exception | None = None
 
         # What the body raises may rest on commits that are not durable yet, so it too waits for the ticket.
-        def attempt(txn: wharf.Transaction) -> Any:
+        def attempt(is_cancelled: Callable[[], bool], txn: wharf.Transaction) -> Any:
             nonlocal failure
             failure = result = None
             try:
                 result = body(txn)
             except Exception as raised:
                 failure = raised
-            if failure is not None or not is_wanted:
+            if failure is not None or is_cancelled():
                 txn.rollback()
             return result
 
-        try:
-            result: _T = await self._commit(lambda: self.blocking.update_deferred(attempt))
-        finally:
-            is_wanted = False
+        result: _T = await self._commit(
+            lambda is_cancelled: self.blocking.update_deferred(partial(attempt, is_cancelled))
+        )
         if failure is not None:
             raise failure
         return result
 
     async def commit(self, txn: wharf.Transaction) -> None:
         """Commit a transaction from `begin`, durably."""
-        await self._commit(lambda: (None, txn.commit_deferred()))
+        await self._commit(lambda _: (None, txn.commit_deferred()))
 
     async def wait(self, ticket: int) -> None:
         """Wait until a deferred commit of any handle is durable."""
@@ -152,14 +153,25 @@ class Database:
         if self._closing is not None:
             raise wharf.InvalidArgumentError("this handle is closed; open the database again")
 
-    async def _commit(self, order: Callable[[], tuple[_T, int]]) -> _T:
+    async def _commit(self, order: Callable[[Callable[[], bool]], tuple[_T, int]]) -> _T:
         self._check_usable()
         under_way = self._loop.create_future()
         self._commits.add(under_way)
+        ordered: asyncio.Future[tuple[_T, int]] | None = None
+
+        # Cancelling a task cancels the future that it awaits at once. The task itself hears in a later turn.
+        def is_cancelled() -> bool:
+            return under_way.done() or (ordered is not None and ordered.cancelled())
+
         try:
             run = contextvars.copy_context().run
-            result, ticket = await self._loop.run_in_executor(self._writer, lambda: run(order))
-            await self._await(self._notifier.expect_durable(ticket))
+            ordered = self._loop.run_in_executor(self._writer, lambda: run(order, is_cancelled))
+            result, ticket = await ordered
+            try:
+                wait = self._notifier.expect_durable(ticket)
+            except Exception as error:  # any other error would say that nothing was committed
+                raise wharf.OutcomeUnknownError(f"the commit was ordered, but {error}") from error
+            await self._await(wait)
             return result
         finally:
             self._commits.remove(under_way)

@@ -31,7 +31,8 @@ Aside::~Aside() {
   engine_.spare_buffers().give_back(std::move(image_.pages));
   engine_.spare_buffers().give_back(std::move(pending_bodies_));
   if (hidden_id_ == 0) return;
-  images_->discard();
+  // A load goes on if one of its trees could not be begun, and the queue then holds only the others' pages.
+  if (acquired_pages_ != 0) images_->discard();
   engine_.cleanup().abandon(*lane_, hidden_id_);
 }
 
