@@ -3,7 +3,7 @@
 Each entry records one decision: the problem, the options that were tried, their numbers, and what failed. An entry describes the code as it was
 then, so go by [the manual](../README.md#documents) for how Wharf works today. [The glossary](../docs/glossary.md) defines the terms.
 
-[bugs/](bugs) has a short file for each bug, named for its symptom, with its cause and what was done about it. [known-issues.md](../docs/known-issues.md) lists those that are open.
+[bugs/](bugs) has a short file for each bug, named for its symptom, with its cause and what was done about it. [known-issues.md](../README.md#known-issues) lists those that are open.
 
 ## The whole design
 
