@@ -66,12 +66,23 @@ void BackupReader::read_all(MutableBytes into) {
   if (read_some(into) != into.size()) fail_incomplete(info_.bytes);
 }
 
+// A page's bytes can look like an end frame, so its seal must follow from the frame before it.
 void BackupReader::check_has_end() const {
   const uint64_t size = file_->status().size;
-  BackupFrame last;
-  if (size < sizeof last || file_->read(size - sizeof last, mutable_bytes_of(last)) != sizeof last ||
-      last.kind != BackupFrame::end || last.count != 0 || last.digest != 0)
-    fail_incomplete(size);
+  const auto frame_ending_at = [&](uint64_t end) {
+    BackupFrame frame;
+    file_->read(end - sizeof frame, mutable_bytes_of(frame));
+    return frame;
+  };
+  if (size < sizeof(BackupFrame)) fail_incomplete(size);
+  const BackupFrame last = frame_ending_at(size);
+  bool is_linked = is_sealed(bytes_of(last), frame_.checksum);
+  for (uint64_t pages = 0; pages <= BackupFrame::stored_pages_max && !is_linked; ++pages) {
+    const uint64_t after = pages * header_.page_bytes + sizeof last;
+    is_linked =
+        after + sizeof last <= size && is_sealed(bytes_of(last), frame_ending_at(size - after).checksum);
+  }
+  if (last.kind != BackupFrame::end || !is_linked) fail_incomplete(size);
 }
 
 void BackupReader::fail_incomplete(uint64_t bytes) const {
