@@ -21,4 +21,14 @@ bool File::is_on_disk(uint64_t offset, ByteSpan bytes) const {
          !file.failed_to_store(offset, bytes.size());
 }
 
+void File::rewrite_what_the_disk_lacks() const {
+  sim::World& world = sim::World::current();
+  world.step(sim::Step::call);
+  sim::StoredFile& file = world.files.description(descriptor_).inode->file;
+  for (uint64_t at = 0; at < file.size(); at += sim::sector_bytes) {
+    const uint64_t size = std::min<uint64_t>(sim::sector_bytes, file.size() - at);
+    if (file.failed_to_store(at, size)) file.write(at, std::string(file.data() + at, size));
+  }
+}
+
 }  // namespace wharf::platform
