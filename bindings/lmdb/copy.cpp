@@ -3,6 +3,7 @@
 #include <csignal>
 
 #include "lmdb/environment.h"
+#include "wharf/files.h"
 
 using namespace wharf;
 using namespace wharf::lmdb;
@@ -80,6 +81,20 @@ void send(const TemporaryFiles& copy, int descriptor, unsigned flags) {
   }
 }
 
+// It frees the room as it goes, where the file system can, so that the disk need not hold two copies.
+void move_bytes(const fs::path& path, ExportFile& output) {
+  const Descriptor file = Descriptor::open(path, O_RDWR);
+  std::vector<char> buffer(1 << 20);
+  for (off_t offset = 0;;) {
+    const ssize_t bytes = TEMP_FAILURE_RETRY(pread(file.number(), buffer.data(), buffer.size(), offset));
+    if (bytes < 0) refuse(errno, path.c_str());
+    if (bytes == 0) return;
+    fallocate(file.number(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, bytes);
+    output.append({buffer.data(), static_cast<size_t>(bytes)});
+    offset += bytes;
+  }
+}
+
 }  // namespace
 
 int mdb_env_copy2(MDB_env* env, const char* path, unsigned flags) {
@@ -88,12 +103,13 @@ int mdb_env_copy2(MDB_env* env, const char* path, unsigned flags) {
     required(env).opened();
     const fs::path file = data_file_of(path, env->flags);
     if (fs::exists(fs::symlink_status(file))) refuse(EEXIST, file.c_str());
+    Snapshot snapshot = snapshot_to_copy(*env, flags);
+    ExportFile(file, env->opened()).append({});  // refuses an untrusted link before anything goes behind it
     const ScratchFolder scratch(file.parent_path());
-    load_and_close(Database::open(scratch.file(), options_of_copy()), snapshot_to_copy(*env, flags));
-    fs::permissions(scratch.file(), fs::status(scratch.file()).permissions() &
-                                        (fs::perms{env->files->permissions()} | fs::perms::owner_all));
-    if (!try_publish(AT_FDCWD, scratch.file().c_str(), file.c_str())) refuse(errno, file.c_str());
-    if (fsync(Descriptor::open(file.parent_path(), O_RDONLY).number()) != 0) refuse(errno, file.c_str());
+    load_and_close(Database::open(scratch.file(), options_of_copy()), std::move(snapshot));
+    ExportFile output(file, env->opened());
+    move_bytes(scratch.file(), output);
+    output.publish();
   });
 }
 

@@ -138,14 +138,29 @@ void LastingMemory::start_block(size_t bytes_min) {
   } else {
     if (last_is_evictable_) evict({blocks_.back().get(), blocks_.back().get_deleter().bytes}, false);
     last_is_evictable_ = false;
+    if (!stored_to_.empty()) sync(stored_to_.back());
     bytes = (std::max(bytes_min, mapped_block_bytes_min) + huge_page_bytes - 1) / huge_page_bytes *
             huge_page_bytes;
     blocks_.push_back(Block(map(nullptr, bytes, MAP_PRIVATE | MAP_ANONYMOUS, -1), {bytes, true}));
     madvise(blocks_.back().get(), bytes, MADV_HUGEPAGE);
-    if (is_writable_) evict({blocks_.back().get(), bytes}, true);
-    last_is_evictable_ = !is_writable_;
+    const bool is_huge = !is_writable_ && bytes > heap_copy_bytes && bytes > stranded_bytes_max();
+    if (is_writable_ || is_huge) evict({blocks_.back().get(), bytes}, true);
+    last_is_evictable_ = !is_writable_ && !is_huge;
+    if (is_huge) bytes = bytes_min;  // it is synced only once, so it takes no later row
   }
   free_ = {blocks_.back().get(), bytes};
+}
+
+void LastingMemory::sync(std::span<char> block) {
+  if (lost_because_ == 0 && msync(block.data(), block.size(), MS_SYNC) != 0) lost_because_ = errno;
+  if (lost_because_ != 0)
+    refuse(lost_because_,
+           "the disk failed to keep what this transaction has read; abort it, and begin another");
+}
+
+void LastingMemory::check_kept() {
+  for (const std::span<char> block : stored_to_) sync(block);
+  if (!is_writable_) stored_to_.clear();
 }
 
 void LastingMemory::evict(std::span<char> block, bool is_blank) {
@@ -165,12 +180,13 @@ void LastingMemory::note_stranded(size_t bytes, int cause) {
 // returns false.
 bool LastingMemory::move_to_file(std::span<char> block, const Descriptor& file, bool is_blank) {
   if (is_blank ? !try_allocate(file.number(), block.size())
-               : !try_write_all(file.number(), {block.data(), block.size()}))
+               : !try_write_all(file.number(), {block.data(), block.size()}) || fdatasync(file.number()) != 0)
     return false;
   Block spare(
       is_blank ? map(nullptr, block.size(), MAP_PRIVATE | MAP_NORESERVE, file.number(), PROT_READ) : nullptr,
       {block.size(), true});
   map(block.data(), block.size(), MAP_SHARED | MAP_FIXED, file.number());
+  if (is_blank) stored_to_.push_back(block);
   if (spare) for_children_.emplace_back(block.data(), std::move(spare));
   return true;
 }
@@ -210,6 +226,8 @@ void LastingMemory::clear() noexcept {
   }
   blocks_.clear();
   for_children_.clear();
+  stored_to_.clear();
+  lost_because_ = 0;
   newest_ = {};
   free_ = {};
   if (stranded_bytes_ != 0) stranded_in_process -= stranded_bytes_;

@@ -6,6 +6,9 @@
 // The addresses and the bytes stay the same, and the kernel may now evict them. That would drop what another
 // thread stores between the two steps, so blocks that the program may change are files from the start.
 // They are never files of a file system that copies on write, where a store to one can raise SIGBUS.
+//
+// If the disk fails to store a page, the kernel drops it and later shows other bytes there. So a full block is synced before
+// it is mapped, and blocks that were files from the start are synced before anything relies on them.
 #pragma once
 
 #include <array>
@@ -51,6 +54,12 @@ class LastingMemory {
   }
 
   bool outgrew_heap() const { return !blocks_.empty() && blocks_.back().get_deleter().mapped; }
+  // Fails, now and until `clear`, if the disk has lost anything that was stored through a mapping.
+  void check_kept();
+  // Call it once a row has been copied in.
+  void check_filled() {
+    if (!is_writable_ && !stored_to_.empty()) check_kept();
+  }
   // The newest bytes stay readable for a while, since programs such as Postfix copy a value only after they
   // have ended the transaction.
   void clear() noexcept;
@@ -64,6 +73,7 @@ class LastingMemory {
   void evict(std::span<char> block, bool is_blank);
   void note_stranded(size_t bytes, int cause);
   bool move_to_file(std::span<char> block, const Descriptor& file, bool is_blank);
+  void sync(std::span<char> block);
   bool holds_newest(const Block& block) const;
 
   const std::filesystem::path& folder_;
@@ -72,8 +82,10 @@ class LastingMemory {
   std::vector<Block> blocks_;
   // For each writable block in a file, a private mapping of that file, which a child moves over it.
   std::vector<std::pair<char*, Block>> for_children_;
-  size_t heap_bytes_ = 0;      // without what full blocks have left over
-  size_t stranded_bytes_ = 0;  // of blocks that no disk could take
+  std::vector<std::span<char>> stored_to_;  // blocks in files, which may have unsynced stores
+  int lost_because_ = 0;                    // the kernel reports each error only once
+  size_t heap_bytes_ = 0;                   // without what full blocks have left over
+  size_t stranded_bytes_ = 0;               // of blocks that no disk could take
   bool last_is_evictable_ = false;
   std::array<const char*, 16> newest_{};  // a ring, for the keys and values of eight rows
   size_t returns_ = 0;

@@ -44,6 +44,7 @@ void LentValues::forget(Table table) {
 }
 
 bool LentValues::store(Transaction& transaction) const {
+  memory_.check_kept();  // lost bytes would pass for an edit
   bool changed = false;
   for (const auto& [key, loan] : values_) {
     const Table table{key.first};

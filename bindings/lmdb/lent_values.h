@@ -61,7 +61,7 @@ class LentValues final : std::pmr::memory_resource {
   Values::iterator erase(Values::iterator entry);
 
   // The map has an entry for each row read, so it must be as evictable as the copies are.
-  void* do_allocate(size_t bytes, size_t /*alignment*/) override { return memory_.allocate(bytes); }
+  void* do_allocate(size_t bytes, size_t /*alignment*/) override { return memory_.allocate_linked(bytes); }
   void do_deallocate(void* /*block*/, size_t /*bytes*/, size_t /*alignment*/) override {}
   bool do_is_equal(const memory_resource& other) const noexcept override { return this == &other; }
 

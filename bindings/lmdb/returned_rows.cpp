@@ -161,6 +161,7 @@ void ReturnedRows::forget() noexcept {
 void ReturnedRows::clear() noexcept {
   check_unwritten();
   forget();
+  links_.clear();
   memory_.clear();
 }
 

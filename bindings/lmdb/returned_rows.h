@@ -19,7 +19,7 @@ inline std::atomic<uint64_t> fork_depth = 0;
 class ReturnedRows {
  public:
   ReturnedRows(const std::filesystem::path& folder, bool unchanging)
-      : folder_(folder), memory_(folder, !unchanging), unchanging_(unchanging) {}
+      : folder_(folder), memory_(folder, !unchanging), links_(folder, true), unchanging_(unchanging) {}
   ReturnedRows(const ReturnedRows&) = delete;
   ReturnedRows& operator=(const ReturnedRows&) = delete;
   ~ReturnedRows() { check_unwritten(); }
@@ -37,6 +37,13 @@ class ReturnedRows {
   Bytes key_alone(uint64_t table, Bytes key);
   Bytes copy(Bytes bytes);
   char* allocate(size_t bytes) { return memory_.allocate(bytes); }
+  // For what holds pointers. It stays off the disk for as long as it can, since a page that is lost there means a crash.
+  char* allocate_linked(size_t bytes) { return (memory_.outgrew_heap() ? links_ : memory_).allocate(bytes); }
+  void check_filled() { memory_.check_filled(); }
+  void check_kept() {
+    memory_.check_kept();
+    links_.check_kept();
+  }
   // Returns the row, which will outlast `clear` for a while if it is among the last.
   Row hand_out(Row row) {
     memory_.note_returned(row.key.data());
@@ -47,7 +54,10 @@ class ReturnedRows {
   // Has `clear` stop the program if it has written to these bytes, which on LMDB would have stored them.
   void forbid_writes(Bytes bytes);
 
-  void stop_sharing() noexcept { memory_.stop_sharing(); }
+  void stop_sharing() noexcept {
+    memory_.stop_sharing();
+    links_.stop_sharing();
+  }
   // Forgets where the copies are. They stay good.
   void forget() noexcept;
   void clear() noexcept;
@@ -87,6 +97,7 @@ class ReturnedRows {
 
   const std::filesystem::path& folder_;
   LastingMemory memory_;
+  LastingMemory links_;
   bool unchanging_;
   std::span<Slot> slots_;  // a hash table with linear probing
   Block table_;            // which holds it

@@ -43,6 +43,7 @@ std::optional<Row> lasting_row(MDB_txn& txn, Table table, Bytes key, Bytes store
   RowCopy copy(family.returned, table, key);
   try {
     if (!read(copy)) return std::nullopt;
+    family.returned.check_filled();
   } catch (...) {
     family.returned.forget();  // a half-filled copy must not be found later
     throw;

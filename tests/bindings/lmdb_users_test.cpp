@@ -1,8 +1,10 @@
 // The drop-in's own files, for a user who is not root.
 #include <fcntl.h>
 #include <grp.h>
+#include <sys/syscall.h>
 
 #include "bindings/lmdb_fixture.h"
+#include "platform/call_filter.h"
 #include "support/child.h"
 
 namespace wharf::test {
@@ -79,6 +81,28 @@ TEST_F(DropInUsers, ARelativePathNeedsNoRightsAboveTheCurrentFolder) {
     store("k", "v");
   }));
   EXPECT_TRUE(fs::exists(home + "/table-wharf-lock"));
+}
+
+TEST_F(DropInUsers, ACopyIsClosedToThoseWhoCannotEnterTheSourcesFolder) {
+  const TempDir outside;
+  fs::permissions(outside.path(), fs::perms{0755});
+  close_folder_to_user(0700);
+  ASSERT_EQ(open(folder.file("table"), MDB_NOSUBDIR), 0);
+  ASSERT_EQ(mdb_env_copy(env, outside.file("copy").c_str()), 0);
+  EXPECT_EQ(fs::status(outside.file("copy")).permissions(), fs::perms{0600});
+}
+
+TEST_F(DropIn, ACommitFailsIfTheDiskHasNotKeptWhatWasRead) {
+  const std::string large(40 << 20, 'v');
+  store("large", large);
+  EXPECT_TRUE(Child([&] {
+                MDB_txn* txn = begin();
+                ASSERT_EQ(put(txn, "small", "v"), 0);
+                EXPECT_TRUE(get(txn, "large") == large);
+                ASSERT_TRUE(filter_calls({SYS_msync}, SECCOMP_RET_ERRNO | EIO));
+                EXPECT_EQ(mdb_txn_commit(txn), EIO);
+              }).succeeds());
+  EXPECT_EQ(look_up("small"), "absent");
 }
 
 TEST_F(DropInUsers, AWriterIsToldThatItNeedsTheFolder) {
