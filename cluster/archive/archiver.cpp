@@ -20,6 +20,7 @@ using Clock = std::chrono::steady_clock;
 constexpr uint64_t log_bytes_for_base_min = 64 << 20;
 constexpr std::chrono::milliseconds upkeep_gap = 1h;
 constexpr std::chrono::milliseconds retry_gap_max = 1min;
+constexpr uint64_t rounds_between_looks_at_base = 10;
 constexpr std::chrono::milliseconds nap = 50ms;
 
 Database open_existing(const std::filesystem::path& path) {
@@ -38,6 +39,7 @@ Archiver::Archiver(ArchiverOptions options)
       store_(open_store({options_.store.place, options_.store.endpoint, &pager_.files().main(),
                          options_.store.interrupted})),
       streamer_(pager_, *store_, std::chrono::nanoseconds(options_.interval).count()),
+      status_file_(pager_.files().main()),
       status_{.place = store_->place()} {
   for (const Status& earlier : read_statuses(pager_.files().main().path())) {
     if (earlier.place == status_.place) status_ = earlier;
@@ -51,6 +53,7 @@ void Archiver::check_place() {
 
 void Archiver::run() {
   options_.log(concat("archiving ", pager_.path(), " to ", store_->place()));
+  attempt(reporting, [&] { status_file_.write(status_); });
   std::jthread tender(std::bind_front(&Archiver::tend, this));
   for (Clock::time_point due; !options_.store.interrupted();
        std::this_thread::sleep_until(std::min(due, Clock::now() + nap))) {
@@ -71,6 +74,10 @@ void Archiver::run() {
 
 Moment Archiver::take_base_now() {
   admit(*store_, pager_);
+  attempt(reporting, [&] { status_file_.write(status_); });
+  // One base is no reason to change how much an archiver has asked to be kept.
+  if (const uint64_t kib = node_settings(pager_.log().region()).keep_kib; kib != 0)
+    options_.log_keep_bytes = kib << 10;
   stream(true);
   surveyed_moves_ = moves_;
   const Moment last = take_base(options_.store.interrupted);
@@ -79,13 +86,19 @@ Moment Archiver::take_base_now() {
   return last;
 }
 
-void Archiver::stream(bool insists) {
-  const uint64_t keep_bytes = options_.log_keep_bytes.value_or(replica::usual_log_keep_bytes(pager_));
-  if (keep_bytes != log_keep_bytes_ || !node_settings(pager_.log().region()).stays_node())
-    replica::keep_log_of_lone(pager_, std::max<uint64_t>(keep_bytes, 1));
-  log_keep_bytes_ = keep_bytes;
+// Only an archiver's start may lower the size, so of several archivers the one that asks for most has its way.
+void Archiver::keep_log() {
+  const uint64_t bytes =
+      std::max<uint64_t>(options_.log_keep_bytes.value_or(replica::usual_log_keep_bytes(pager_)), 1);
+  if (!has_set_kept_log_ || node_settings(pager_.log().region()).keep_kib < NodeSettings::kib_for(bytes))
+    replica::keep_log_of_lone(pager_, bytes);
+  has_set_kept_log_ = true;
+}
 
+void Archiver::stream(bool insists) {
+  keep_log();
   bool has_succeeded = false;
+  std::optional<Error> lack_of_room;
   const ScopeExit tell([&]() noexcept {
     const LogStreamer::News news = streamer_.take_news();
     const std::lock_guard lock(mutex_);
@@ -96,6 +109,7 @@ void Archiver::stream(bool insists) {
     }
     head_ = streamer_.head();
     is_in_charge_ = has_succeeded && !streamer_.is_leaving_it_to_another();
+    is_out_of_room_ = lack_of_room && (moves_ != 0 || news.has_moved);  // so the place has admitted it
     moves_ += news.has_moved ? 1 : 0;
     if (news.has_moved) footing_ = {head_.base_time};
     footing_.log_bytes += news.bytes;
@@ -106,7 +120,8 @@ void Archiver::stream(bool insists) {
   std::unique_lock lock(mutex_);
   const RecordTime base_time = footing_.time;
   lock.unlock();
-  streamer_.run_round(base_time, insists);
+  lack_of_room = caught([&] { streamer_.run_round(base_time, insists); }, Errc::no_space);
+  if (lack_of_room) throw Error(*lack_of_room);
   has_succeeded = true;
 }
 
@@ -114,21 +129,22 @@ void Archiver::tend(const std::stop_token& stop) {
   Clock::time_point survey_at, prune_at;
   std::chrono::milliseconds retry_gap{};
   std::optional<RecordTime> surveyed_base;
-  for (uint64_t seen = 0;;) {
+  for (uint64_t seen = 0, looks = 0;;) {
     std::unique_lock lock(mutex_);
     round_ended_.wait_for(lock, stop, retry_gap, [] { return false; });
     // Another archiver's new base may follow a gap that only this one can fill.
     const auto sees_new_base = [&] { return moves_ != surveyed_moves_ && head_.base_time != surveyed_base; };
-    round_ended_.wait(lock, stop, [&] { return rounds_ != seen && (is_in_charge_ || sees_new_base()); });
+    round_ended_.wait(
+        lock, stop, [&] { return rounds_ != seen && (is_in_charge_ || is_out_of_room_ || sees_new_base()); });
     if (stop.stop_requested()) return;
     seen = rounds_;
     if (moves_ != surveyed_moves_) survey_at = {};
-    const bool is_in_charge = is_in_charge_;
+    const bool is_in_charge = is_in_charge_, may_prune = is_in_charge_ || is_out_of_room_;
     const RecordTime base_time = head_.base_time;
     lock.unlock();
 
     const bool is_sound = attempt(basing, [&] {
-      if (Clock::now() >= survey_at) {
+      if (Clock::now() >= survey_at || (++looks % rounds_between_looks_at_base == 0 && has_lost_footing())) {
         survey();
         surveyed_base = base_time;
         survey_at = Clock::now() + upkeep_gap;
@@ -136,7 +152,7 @@ void Archiver::tend(const std::stop_token& stop) {
       if (is_in_charge && is_base_due()) take_base([&] { return stop.stop_requested(); });
     });
     retry_gap = is_sound ? 0ms : std::min(retry_gap * 2 + options_.interval, retry_gap_max);
-    if (!is_in_charge || !options_.keep || Clock::now() < prune_at) continue;
+    if (!may_prune || !options_.keep || Clock::now() < prune_at) continue;
     const bool has_pruned = attempt(pruning, [&] { prune_old(); });
     prune_at = Clock::now() + std::min(std::max(*options_.keep / 16, options_.interval),
                                        has_pruned ? upkeep_gap : retry_gap_max);
@@ -159,13 +175,21 @@ void Archiver::survey() {
   Footing footing;
   if (!path.bases.empty()) {
     const Base& base = *path.bases.back();
-    footing = {base.name.times.high, base.name.commit.number, base.bytes};
+    footing = {base.name.times.high, base.name.commit.number, base.bytes, 0, base.name.text()};
     for (const Path::Step& step : path.steps_after(footing.number)) footing.log_bytes += step.object->bytes;
   }
   lock.lock();
   status_.figures.bytes_written += filled;
   if (moves == moves_) footing_ = footing;
   surveyed_moves_ = moves;
+}
+
+// While this archiver was paused, another history's pruning may have taken its own for abandoned.
+bool Archiver::has_lost_footing() {
+  std::unique_lock lock(mutex_);
+  const std::string name = footing_.name;
+  lock.unlock();
+  return !name.empty() && !store_->get(name);
 }
 
 bool Archiver::is_base_due() {
@@ -178,11 +202,15 @@ bool Archiver::is_base_due() {
 }
 
 Moment Archiver::take_base(const std::function<bool()>& interrupted) {
-  const RecordTime reach = await_all_commits(pager_);
+  RecordTime reach = await_all_commits(pager_);
   std::unique_lock lock(mutex_);
   const uint64_t serial = head_.serial, moves = moves_, log_bytes = footing_.log_bytes;
+  const Head head = head_;
   lock.unlock();
-  const replica::Tap::Copy copy = replica::Tap(pager_).begin_copy();
+  replica::Tap::Copy copy = replica::Tap(pager_).begin_copy();
+  // A base answers for no time for which the log would not.
+  if (copy.last.is_same_commit(head.last)) copy.last.time = std::max(copy.last.time, head.last.time);
+  if (follows_another_clock(pager_)) reach = std::min(reach, head.reach.time);
   ops::Meter meter(pager_.path(), options_.base_pace, interrupted);
   const Base base = write_base(*store_, copy, serial, reach, meter, options_.log);
   options_.log(concat("took a base of ", cli::size_text(static_cast<double>(base.bytes)), " at ",
@@ -190,7 +218,8 @@ Moment Archiver::take_base(const std::function<bool()>& interrupted) {
   lock.lock();
   status_.figures.bytes_written += base.bytes;
   if (moves == moves_)
-    footing_ = {base.name.times.high, copy.last.number, base.bytes, footing_.log_bytes - log_bytes};
+    footing_ = {base.name.times.high, copy.last.number, base.bytes, footing_.log_bytes - log_bytes,
+                base.name.text()};
   return copy.last;
 }
 
@@ -227,13 +256,15 @@ void Archiver::report() {
   if (moves_ != 0) {
     if (head_.reach.time != 0) figures.reached = head_.reach.time;
     if (head_.reach.time == 0) figures.reached = std::max(figures.reached, head_.last.time);
+    if (streamer_.caught_up_at() != 0) figures.reached = streamer_.caught_up_at();
     figures.last = head_.last.point();
+    status_.last_digest = head_.last.digest;
     figures.base_time = footing_.time;
   }
   figures.is_failing = std::ranges::all_of(failures_, &std::string::empty) ? 0 : 1;
   const Status status = status_;
   lock.unlock();
-  attempt(reporting, [&] { write_status(pager_.files().main(), status); });
+  attempt(reporting, [&] { status_file_.write(status); });
 }
 
 }  // namespace wharf::archive

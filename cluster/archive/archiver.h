@@ -42,12 +42,15 @@ class Archiver {
     CommitNumber number = 0;
     uint64_t bytes = 0;
     uint64_t log_bytes = 0;  // since then
+    std::string name{};      // of its manifest
   };
   enum Job { streaming, basing, pruning, reporting, job_count };
 
+  void keep_log();
   void stream(bool insists);
   void tend(const std::stop_token& stop);
   void survey();
+  bool has_lost_footing();
   bool is_base_due();
   Moment take_base(const std::function<bool()>& interrupted);
   void prune_old();
@@ -59,13 +62,15 @@ class Archiver {
   Pager& pager_;
   std::unique_ptr<Store> store_;
   LogStreamer streamer_;
-  std::optional<uint64_t> log_keep_bytes_;
+  StatusFile status_file_;
+  bool has_set_kept_log_ = false;
 
   std::mutex mutex_;  // for the rest
   std::condition_variable_any round_ended_;
   uint64_t rounds_ = 0;
   Head head_;
   bool is_in_charge_ = false;
+  bool is_out_of_room_ = false;
   uint64_t moves_ = 0;
   uint64_t surveyed_moves_ = 0;
   Footing footing_;

@@ -1,6 +1,7 @@
 #include "archive/base_writer.h"
 
 #include "archive/pipeline.h"
+#include "base/scope_exit.h"
 
 namespace wharf::archive {
 namespace {
@@ -33,8 +34,20 @@ Base write_base(Store& store, const replica::Tap::Copy& copy, uint64_t serial, R
              .parts = manifest.parts()}};
 
   Hold hold(store, base.name.id, {}, log);
-  Pipeline<uint64_t> writes(parts_at_once, [&](uint64_t bytes) { base.bytes += bytes; });
+  if (hold.may_have_lapsed())
+    fail(Errc::io, store.place(), "takes no hold, without which a base could be pruned as it is written");
   PartName part{base.name.id, 0};
+  bool may_have_manifest = false;
+  // Otherwise a base that fails again and again would fill the place.
+  const ScopeExit remove_parts([&]() noexcept {
+    if (may_have_manifest) return;
+    unrecorded("pruning removes them", [&] {
+      std::vector<std::string> names;
+      for (PartName each{part.base, 0}; each.index <= part.index; ++each.index) names.push_back(each.text());
+      store.remove(names);
+    });
+  });
+  Pipeline<uint64_t> writes(parts_at_once, [&](uint64_t bytes) { base.bytes += bytes; });
   std::string pages;
   const auto write_parts_before = [&](uint64_t index) {
     for (; part.index < index; ++part.index) {
@@ -59,6 +72,7 @@ Base write_base(Store& store, const replica::Tap::Copy& copy, uint64_t serial, R
   writes.finish();
   if (hold.may_have_lapsed())
     fail(Errc::busy, store.place(), "a base stood still for so long that it may have been pruned");
+  may_have_manifest = true;
   put_object(store, base.name.text(), bytes_of(manifest));
   return base;
 }

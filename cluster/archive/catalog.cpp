@@ -21,7 +21,12 @@ void Catalog::list(const std::function<void(const Name&, const Listed&)>& visit)
 }
 
 // Each kind is read before those that are written before it, so that an archiver at work makes nothing look missing.
-Catalog::Catalog(Store& store) : store_(store), head_(read_head(store)) {
+Catalog::Catalog(Store& store) : store_(store) {
+  const auto add_head = [&](const std::string& name) {
+    if (const std::optional<Head> head = read_head(store, name)) heads_[name] = *head;
+  };
+  add_head(head_name);
+  list<OwnHeadName>([&](const OwnHeadName& /*name*/, const Listed& listed) { add_head(listed.name); });
   list<BaseName>([&](const BaseName& name, const Listed& /*listed*/) { bases_.push_back({name}); });
   list<PartName>([&](const PartName& name, const Listed& listed) { parts_[name.base].push_back(listed); });
   list<LogName>([&](const LogName& name, const Listed& listed) {
@@ -108,6 +113,10 @@ bool Catalog::is_on(const Path& path, CommitId commit) {
 }
 
 std::vector<End> Catalog::ends() {
+  return settled([&] { return find_ends(); });
+}
+
+std::vector<End> Catalog::find_ends() {
   std::vector<CommitId> parents;
   for (const LogObject& log : logs_) {
     if (!log.is_damaged) parents.push_back(log.name.parent);
@@ -125,9 +134,9 @@ std::vector<End> Catalog::ends() {
   for (const Base& base : bases_)
     consider(
         {base.name.commit, base.name.tag, base.name.serial, base.name.times.high, base.name.positions.high});
-  if (head_)
-    consider({id_of(head_->last), head_->last.tag, head_->serial,
-              std::max(head_->last.time, head_->reach.time), head_->last.position});
+  for (const auto& [name, head] : heads_)
+    consider({id_of(head.last), head.last.tag, head.serial, std::max(head.last.time, head.reach.time),
+              head.last.position});
   std::vector<End> ends;
   ends.reserve(found.size());
   for (const auto& [commit, end] : found) ends.push_back(end);

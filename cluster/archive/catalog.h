@@ -45,6 +45,8 @@ struct End {
   uint64_t serial = 0;
   RecordTime time = 0;  // the latest of which the archive knows in that history
   Position position = 0;
+
+  Point point() const { return {tag, commit.number}; }
 };
 
 // For one thread at a time.
@@ -53,9 +55,9 @@ class Catalog {
   explicit Catalog(Store& store);
 
   Store& store() const { return store_; }
-  const std::optional<Head>& head() const { return head_; }
-  std::span<LogObject> logs() { return logs_; }  // by their parents' numbers
-  std::span<Base> bases() { return bases_; }     // by their numbers
+  const std::map<std::string, Head>& heads() const { return heads_; }  // by their names
+  std::span<LogObject> logs() { return logs_; }                        // by their parents' numbers
+  std::span<Base> bases() { return bases_; }                           // by their numbers
   const std::map<uint64_t, std::vector<Listed>>& parts() const { return parts_; }  // by their bases' ids
   const std::vector<Listed>& partial_files() const { return partial_files_; }
 
@@ -70,13 +72,23 @@ class Catalog {
   bool is_on(const Path& path, CommitId commit);
   std::vector<End> ends();  // in the order in which they were written
 
+  // Repeats `decide` until it has met no new damage, so that its answer rests on no object that proved damaged meanwhile.
+  auto settled(const auto& decide) {
+    for (;;) {
+      const size_t damage_before = damage_.size();
+      auto answer = decide();
+      if (damage_.size() == damage_before) return answer;
+    }
+  }
+
  private:
+  std::vector<End> find_ends();
   template <class Name>
   void list(const std::function<void(const Name&, const Listed&)>& visit);
   bool has(LogObject& object, CommitId commit);
 
   Store& store_;
-  std::optional<Head> head_;
+  std::map<std::string, Head> heads_;
   std::vector<LogObject> logs_;
   std::vector<CommitNumber> reached_;  // the highest in each log object or any before it
   std::vector<Base> bases_;

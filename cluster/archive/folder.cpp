@@ -9,8 +9,8 @@
 
 #include "archive/names.h"
 #include "archive/store.h"
-#include "base/scope_exit.h"
 #include "files/pending_file.h"
+#include "platform/output.h"
 
 namespace wharf::archive {
 namespace {
@@ -33,25 +33,46 @@ std::error_code last_error() {
   return {errno, std::generic_category()};
 }
 
+// A folder that was reached only through links that the rules on rights allow. No later change of a link moves it.
+class OpenFolder {
+ public:
+  explicit OpenFolder(const fs::path& path) : descriptor_(platform::open_input_stream(path / ".")) {}
+  OpenFolder(const OpenFolder&) = delete;
+  OpenFolder& operator=(const OpenFolder&) = delete;
+  ~OpenFolder() { close(descriptor_); }
+
+  int descriptor() const { return descriptor_; }
+
+ private:
+  int descriptor_;
+};
+
 // Root makes it with the owner's rights, since a link could lead a later chown to any other folder.
 void make_folder(const fs::path& folder, mode_t mode, std::optional<uid_t> owner) {
-  const int parent = open(folder.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
-  if (parent < 0) check(last_error(), folder.parent_path(), "open");
-  const ScopeExit close_it([&]() noexcept { close(parent); });
+  const OpenFolder parent(folder.parent_path());
   if (owner) setfsuid(*owner);
   const std::error_code error =
-      mkdirat(parent, folder.filename().c_str(), mode) != 0 ? last_error() : std::error_code();
+      mkdirat(parent.descriptor(), folder.filename().c_str(), mode) != 0 ? last_error() : std::error_code();
   if (owner) setfsuid(0);
   if (error != std::errc::file_exists) check(error, folder, "make");
   platform::sync_directory_of(folder.string());
 }
 
-// False if it is not there, or is a folder that is not empty.
-bool try_remove(const fs::path& path) {
-  std::error_code error;
-  const bool was_removed = fs::remove(path, error);
-  if (error != std::errc::directory_not_empty) check(error, path, "remove");
-  return was_removed;
+// It leaves a folder that is not empty. Another pruning may have removed any of them, or the folder that they are in.
+// On a file system with no journal, a name that a power cut brings back takes over whatever has reused its inode. Hence the sync.
+void remove_from(const fs::path& folder, const std::vector<fs::path>& names, int flags) try {
+  const OpenFolder opened(folder);
+  const auto try_remove = [&](const fs::path& name) {
+    if (unlinkat(opened.descriptor(), name.c_str(), flags) == 0) return true;
+    const std::error_code error = last_error();
+    if (error.value() != ENOENT && error.value() != ENOTEMPTY && error.value() != ENOTDIR)
+      check(error, folder / name, "remove");
+    return false;
+  };
+  if (std::ranges::count_if(names, try_remove) != 0)
+    platform::sync_directory_of((folder / names.front()).string());
+} catch (const Error&) {
+  if (fs::exists(folder)) throw;
 }
 
 std::vector<fs::directory_entry> entries_in(const fs::path& directory) {
@@ -66,7 +87,9 @@ std::vector<fs::directory_entry> entries_in(const fs::path& directory) {
 }
 
 fs::path root_at(const std::string& place) {
-  const fs::path root = fs::weakly_canonical(fs::absolute(place));
+  const fs::path given = fs::absolute(place);
+  const fs::path root = fs::weakly_canonical(
+      platform::resolve_source(given.has_filename() ? given : given.parent_path()).text());
   return root.has_filename() ? root : root.parent_path();
 }
 
@@ -80,7 +103,7 @@ class Folder final : public Store {
   void put(const std::string& name, ByteSpan bytes) override {
     const fs::path path = root_ / name;
     make_folders(path.parent_path());
-    PendingFile file(path.string(), PartialName::draw().text(),
+    PendingFile file(platform::resolve_output(path), PartialName::draw().text(),
                      std::span(&database_, database_ != nullptr ? 1 : 0),
                      other_owner() ? platform::GivenTo::sources_owner : platform::GivenTo::caller);
     file.write(0, bytes);
@@ -96,13 +119,13 @@ class Folder final : public Store {
     return bytes;
   }
 
-  // On a file system with no journal, a name that a power cut brings back takes over whatever has reused its inode.
   void remove(const std::vector<std::string>& names) override {
     std::map<fs::path, std::vector<fs::path>> by_folder;
-    for (const std::string& name : names) by_folder[(root_ / name).parent_path()].push_back(root_ / name);
+    for (const std::string& name : names)
+      by_folder[(root_ / name).parent_path()].push_back(fs::path(name).filename());
     for (const auto& [folder, paths] : by_folder) {
-      if (std::ranges::count_if(paths, try_remove) != 0) platform::sync_directory_of(paths.front().string());
-      if (folder.parent_path() != root_ && try_remove(folder)) platform::sync_directory_of(folder.string());
+      remove_from(folder, paths, 0);
+      if (folder.parent_path() != root_) remove_from(folder.parent_path(), {folder.filename()}, AT_REMOVEDIR);
     }
   }
 
@@ -113,7 +136,7 @@ class Folder final : public Store {
   }
 
   std::optional<File> file_of(const std::string& name) override {
-    return File::open((root_ / name).string(), Access::read);
+    return File::open(platform::resolve_source(root_ / name), Access::read);
   }
 
  private:

@@ -1,5 +1,6 @@
 #include "archive/goal.h"
 
+#include "archive/histories.h"
 #include "formats/bytes.h"
 #include "formats/points.h"
 #include "formats/times.h"
@@ -39,7 +40,7 @@ Candidates last_commits_at(Catalog& catalog, bool by_time, uint64_t value) {
   for (const Base& base : catalog.bases()) {
     if (covers(base.name)) consider(base.name.moment(), value);
   }
-  if (catalog.head()) consider(catalog.head()->last, key_of(catalog.head()->reach));
+  for (const auto& [name, head] : catalog.heads()) consider(head.last, key_of(head.reach));
 
   // A copy that was put back seems to have stood still since it was made, while the database itself went on.
   std::erase_if(found, [&](const auto& candidate) {
@@ -193,8 +194,8 @@ Goal parse_goal(const std::string& text) {
 Found find_goal(Catalog& catalog, const Goal& goal) {
   Candidates found;
   if (goal.kind == Kind::latest) {
-    if (const std::vector<End> ends = catalog.ends(); !ends.empty())
-      found[ends.back().commit] = {{ends.back().tag, ends.back().commit.number}, ends.back().time};
+    for (const End& end : catalog.settled([&] { return latest_among(catalog, catalog.ends()); }))
+      found[end.commit] = {end.point(), end.time};
   } else if (goal.kind == Kind::time || goal.kind == Kind::position) {
     found =
         last_commits_at(catalog, goal.kind == Kind::time, goal.value + (goal.kind == Kind::position ? 1 : 0));

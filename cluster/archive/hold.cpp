@@ -5,6 +5,7 @@ namespace wharf::archive {
 Hold::Hold(Store& store, uint64_t base, Range numbers, Log log)
     : store_(store), log_(std::move(log)), name_{record_time_now(), platform::random_u64(), base, numbers} {
   renew_if_due();
+  has_lapsed_ = !is_stored_;
 }
 
 Hold::~Hold() {

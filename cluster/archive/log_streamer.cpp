@@ -1,6 +1,6 @@
 #include "archive/log_streamer.h"
 
-#include "archive/catalog.h"
+#include "archive/histories.h"
 #include "ops/backup_format.h"
 #include "pager/standby.h"
 
@@ -58,6 +58,10 @@ RecordTime await_all_commits(const Pager& pager) {
   return now;
 }
 
+bool follows_another_clock(const Pager& pager) {
+  return role_of(pager.log()).role == Role::standby;
+}
+
 // The head is read first, so that a standby has caught up with it before it asks whether it has that commit.
 void LogStreamer::run_round(RecordTime base_time, bool insists) {
   // A head does not show that the rest is there: this archiver may have written it just after the place was emptied.
@@ -67,6 +71,7 @@ void LogStreamer::run_round(RecordTime base_time, bool insists) {
   }
   const std::optional<Head> stored = read_head(store_);
   Reach reach;
+  round_began_ = platform::now();
   const std::optional<Error> is_cut_off = caught([&] { reach.time = await_all_commits(pager_); }, Errc::busy);
   tap_.refresh();
   heed(stored);
@@ -74,6 +79,11 @@ void LogStreamer::run_round(RecordTime base_time, bool insists) {
     if (is_cut_off) throw Error(*is_cut_off);
     find_end();
   }
+  const bool is_standby = follows_another_clock(pager_),
+             has_all = head_.last.number >= tap_.confirmed().commit;
+  // While nothing is committed, a standby may know too little of the primary's clock to keep the reach up.
+  if (!is_standby && has_all && reach.time > head_.reach.time + Head::idle_gap_max) leaves_until_ = 0;
+  caught_up_at_ = is_standby && has_all ? reach.time : 0;
   if (is_leaving_it_to_another() && !insists) return;
 
   if (head_.last.position != 0 && !node_settings(pager_.log().region()).is_member())
@@ -81,11 +91,13 @@ void LogStreamer::run_round(RecordTime base_time, bool insists) {
   write_commits(reach);
   if (head_.last.number < tap_.confirmed().commit)
     fail(Errc::busy, pager_.path(), "has given up a part of its log that was yet to be archived");
-  head_.reach = reach;
+  head_.reach = by_writers_clock(reach, head_.last);
+  if (is_standby) caught_up_at_ = reach.time;
   if (!news_.has_moved) head_.base_time = base_time;
   if (is_cut_off) throw Error(*is_cut_off);
   if (!insists && !is_head_due()) return;
   ++head_.serial;
+  if (has_rival_) put_object(store_, OwnHeadName{admitted_.value().id, head_.writer}.text(), bytes_of(head_));
   put_object(store_, head_name, bytes_of(head_));
   stored_ = head_;
 }
@@ -102,14 +114,34 @@ void LogStreamer::heed(const std::optional<Head>& stored) {
   if (!stored) return;
   head_.serial = std::max(head_.serial, stored->serial);
   const bool is_anothers_news = stored->writer != head_.writer && (!before || pack(*before) != pack(*stored));
-  if (has_end_ && (!is_anothers_news || stored->last.number < head_.last.number)) return;
-  if (tap_.holds(stored->last) != Holds::yes) return;
-  if (before && is_anothers_news) leaves_until_ = platform::now() + interval_ * 5 / 4;
-  head_ = {head_.serial, head_.writer, stored->last, stored->reach, stored->base_time};
-  has_end_ = news_.has_moved = true;
+  const Holds holds = tap_.holds(stored->last);
+  has_rival_ |= holds == Holds::no;
+  // A place whose head went back may have lost the objects since then too.
+  if (before && stored->writer == before->writer && stored->serial < before->serial) doubt_base();
+  if (!has_end_ || !is_anothers_news || stored->last.number < head_.last.number || holds != Holds::yes)
+    return;
+  if (before) leaves_until_ = platform::now() + interval_ * 5 / 4;
+  go_on_from(*stored);
 }
 
-// The latest commit that ends a log object, or else a base's, that is in this database's log. With none, the log begins anew and needs a base.
+void LogStreamer::go_on_from(const Head& stored) {
+  head_ = {head_.serial, head_.writer, stored.last, stored.reach, stored.base_time};
+  writers_clock_ = {id_of(stored.last), std::max(stored.last.time, stored.reach.time), platform::now()};
+  news_.has_moved = true;
+}
+
+// A standby's own clock may be ahead. It knows only that the primary's has run on since the last commit arrived.
+Reach LogStreamer::by_writers_clock(Reach reach, const Moment& last) {
+  if (!follows_another_clock(pager_)) return reach;
+  if (writers_clock_.commit != id_of(last)) writers_clock_ = {id_of(last), last.time, platform::now()};
+  const int64_t passed = (round_began_ - writers_clock_.seen) / platform::millisecond;
+  reach.time = std::min<RecordTime>(reach.time,
+                                    std::max<int64_t>(static_cast<int64_t>(writers_clock_.time) + passed, 0));
+  return reach;
+}
+
+// The latest commit of the head or that ends a log object, or else a base's, that is in this database's log. With none, the log begins anew
+// and needs a base. The head alone will not do, since a killed archiver may have written objects after it.
 void LogStreamer::find_end() {
   Catalog catalog(store_);
   std::vector<LogObject*> logs;
@@ -125,17 +157,26 @@ void LogStreamer::find_end() {
   const auto found = std::ranges::find_if(logs, is_held);
   const auto base = std::ranges::find(catalog.bases(), Holds::yes,
                                       [&](const Base& each) { return tap_.holds(each.name.moment()); });
-  if (found != logs.end()) {
+  head_.base_time = 0;
+  bool may_be_old_copy = false;
+  if (stored_ && tap_.holds(stored_->last) == Holds::yes &&
+      (found == logs.end() || (*found)->name.last.number <= stored_->last.number)) {
+    go_on_from(*stored_);
+  } else if (found != logs.end()) {
     head_.last = (*found)->index->commits.back();
   } else if (base != catalog.bases().end()) {
     head_.last = base->name.moment();
   } else {
     head_.last = tap_.begin_copy().last;
     news_.has_left_gap |= !catalog.bases().empty();
+    may_be_old_copy =
+        std::ranges::any_of(catalog.ends(), [&](const End& end) { return end.time > head_.last.time; });
   }
+  // A copy that was put back has not been the database since its last commit, so it answers only for times from now on.
+  if (may_be_old_copy || may_have_gone_on(catalog, head_.last))
+    head_.last.time = std::max(head_.last.time, by_writers_clock({record_time_now()}, head_.last).time);
   if (stored_ && !stored_->last.is_same_commit(head_.last)) news_.bytes += keep_reach(catalog, *stored_);
   has_end_ = news_.has_moved = true;
-  head_.base_time = 0;
   leaves_until_ = 0;
 }
 
@@ -145,8 +186,9 @@ void LogStreamer::write_commits(Reach reach) {
     tap_.for_each_after(head_.last, std::bind_front(&LogWriter::try_add, &writer_));
     if (writer_.empty()) return;
     const bool is_last = writer_.last().number == tap_.confirmed().commit;
-    news_.bytes += writer_.put(store_, ++head_.serial, is_last ? reach : Reach(),
-                               pager_.log().region()->checkpoint.features.load());
+    news_.bytes +=
+        writer_.put(store_, ++head_.serial, is_last ? by_writers_clock(reach, writer_.last()) : Reach(),
+                    pager_.log().region()->checkpoint.features.load());
     head_.last = writer_.last();
     head_.reach = {};
   }

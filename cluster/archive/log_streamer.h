@@ -14,6 +14,9 @@ DatabaseName admit(Store& store, const Pager& pager);
 // A time before which no commit was confirmed, on any host, that this one lacks. Errc::busy if its cluster does not answer.
 RecordTime await_all_commits(const Pager& pager);
 
+// Whether commits get their times from another host's clock.
+bool follows_another_clock(const Pager& pager);
+
 // For one thread at a time. After an Error the next round tries again.
 class LogStreamer {
  public:
@@ -30,12 +33,16 @@ class LogStreamer {
   News take_news() { return std::exchange(news_, {}); }
 
   const Head& head() const { return head_; }
+  // By this host's clock, when the archive last had every commit, if the head's reach is by another's. Else 0.
+  RecordTime caught_up_at() const { return caught_up_at_; }
   bool is_leaving_it_to_another() const { return platform::now() < leaves_until_; }
 
  private:
   void doubt_base();
   void heed(const std::optional<Head>& stored);
+  void go_on_from(const Head& stored);
   void find_end();
+  Reach by_writers_clock(Reach reach, const Moment& last);
   void write_commits(Reach reach);
   bool is_head_due() const;
 
@@ -49,6 +56,15 @@ class LogStreamer {
   bool has_end_ = false;        // whether the head's last commit is one to go on from
   std::optional<Head> stored_;  // as last read or written
   platform::Nanos leaves_until_ = 0;
+  bool has_rival_ = false;  // whether it has seen the head of another history
+  platform::Nanos round_began_ = 0;
+  RecordTime caught_up_at_ = 0;
+  // The clock that dated that commit had reached `time` when this host's steady clock showed `seen`.
+  struct ClockReading {
+    CommitId commit;
+    RecordTime time = 0;
+    platform::Nanos seen = 0;
+  } writers_clock_;
   News news_;
 };
 

@@ -36,6 +36,10 @@ std::string HoldName::text() const {
   return fmt::format("{}/{}", folder, words_of(*this));
 }
 
+std::string OwnHeadName::text() const {
+  return fmt::format("{}/{}", folder, words_of(*this));
+}
+
 std::string DatabaseName::text() const {
   return fmt::format("{}/{}", folder, words_of(*this));
 }
@@ -61,6 +65,7 @@ template std::optional<LogName> parse(std::string_view text);
 template std::optional<BaseName> parse(std::string_view text);
 template std::optional<PartName> parse(std::string_view text);
 template std::optional<HoldName> parse(std::string_view text);
+template std::optional<OwnHeadName> parse(std::string_view text);
 template std::optional<DatabaseName> parse(std::string_view text);
 template std::optional<PartialName> parse(std::string_view text);
 

@@ -85,6 +85,15 @@ struct HoldName {
   std::string text() const;
 };
 
+// One archiver's own copy of the head, which it keeps once another history's archiver has replaced the shared one.
+struct OwnHeadName {
+  uint64_t database = 0;
+  uint64_t writer = 0;
+
+  static constexpr const char* folder = "head";
+  std::string text() const;
+};
+
 // A database that archives here.
 struct DatabaseName {
   uint64_t id = 0;

@@ -111,9 +111,9 @@ std::string get_object(Store& store, const std::string& name) {
   return body;
 }
 
-std::optional<Head> read_head(Store& store) {
+std::optional<Head> read_head(Store& store, const std::string& name) {
   std::optional<Head> head;
-  caught([&] { head = get_whole<Head>(store, head_name); }, Errc::corrupt);
+  caught([&] { head = get_whole<Head>(store, name); }, Errc::corrupt);
   return head;
 }
 

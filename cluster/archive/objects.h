@@ -18,7 +18,7 @@ struct Reach {
   Position position = 0;
 };
 
-// Where the archive ends. It is the only object that changes, and a late write may put an older one back.
+// Where the archive ends. Heads are the only objects that change, and a late write may put an older one back.
 struct Head {
   uint64_t serial = 0;
   uint64_t writer = 0;  // random, for each archiver
@@ -30,7 +30,8 @@ struct Head {
       5000;  // between two writes, unless the archiver's rounds are longer
 };
 
-std::optional<Head> read_head(Store& store);  // nullopt if it is missing or damaged, since it is only a hint
+// Nullopt if it is missing or damaged, since it is only a hint.
+std::optional<Head> read_head(Store& store, const std::string& name = head_name);
 
 struct Manifest {
   uint64_t database_id = 0;

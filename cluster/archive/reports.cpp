@@ -92,6 +92,10 @@ Verdict::Verdict(Status of_status, double lag_seconds_max) : status(std::move(of
   const RecordTime now = record_time_now();
   if (figures.reached != 0)
     lag_seconds = seconds_of(std::max(now, figures.reached) - std::min(now, figures.reached));
+  if (status.is_unreadable) {
+    problems.emplace_back("this status cannot be read; start its archiver, or forget the archive");
+    return;
+  }
   if (figures.is_failing != 0) problems.emplace_back("the archiver is failing");
   if (lag_seconds > lag_seconds_max)
     problems.push_back(

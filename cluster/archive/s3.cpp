@@ -110,6 +110,7 @@ class Connection {
     set(CURLOPT_URL, (settings_.endpoint + "/" + settings_.bucket + rest).c_str());
     set(CURLOPT_CUSTOMREQUEST, request.method);
     if (!settings_.authority_file.empty()) set(CURLOPT_CAINFO, settings_.authority_file.c_str());
+    if (!settings_.authority_file.empty()) set(CURLOPT_CAPATH, static_cast<const char*>(nullptr));
     if (request.body.empty()) return;
     set(CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(request.body.size()));
     set(CURLOPT_POSTFIELDS, request.body.data());

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "archive/histories.h"
 #include "archive/pipeline.h"
 #include "ops/meter.h"
 
@@ -58,9 +59,10 @@ class Pruner {
       : store_(store), since_(since), is_dry_run_(is_dry_run) {}
 
   Pruned run() {
-    choose();
-    for (const Base& base : catalog_.bases()) {
-      if (!kept_bases_.contains(base.name.id)) remove({base.name.text()});
+    for (const Base* base : catalog_.settled([&] { return choose(); })) remove({base->name.text()});
+    for (const auto& [name, head] : catalog_.heads()) {
+      if (name != head_name && !kept_ends_.contains(id_of(head.last)) && !is_recent(head.reach.time))
+        remove({name});
     }
     finish_removals();
     read_holds();
@@ -71,9 +73,14 @@ class Pruner {
         return log.name.last.number > hold.numbers.low && log.name.parent.number < hold.numbers.high;
       });
     }
-    for (const auto& files : {catalog_.partial_files(), store_.list("head"), store_.list(HoldName::folder)}) {
+    for (const auto& files : {catalog_.partial_files(), store_.list(HoldName::folder)}) {
       for (const Listed& file : files) {
-        if (const auto name = parse<PartialName>(file.name); name && has_lapsed(name->time)) remove(file);
+        const auto name = parse<PartialName>(file.name);
+        if (name && has_lapsed(name->time)) {
+          remove(file);
+        } else if (file.name.starts_with(LogName::folder) || file.name.starts_with(PartName::folder)) {
+          ++pruned_.held_objects;  // it has rows, and its writer may be alive
+        }
       }
     }
     finish_removals();
@@ -87,31 +94,66 @@ class Pruner {
     return time >= since_ && (time <= now_ + day || doubts_own_clock_);
   }
 
-  // A copy that was put back goes on from the head, which need not be an end.
-  void choose() {
-    std::vector<End> ends = catalog_.ends();
-    std::ranges::reverse(ends);
-    doubts_own_clock_ = !ends.empty() && ends.front().time > now_ + day;
-    bool has_latest = false;
+  // Returns the bases that nothing needs.
+  std::vector<const Base*> choose() {
+    kept_ends_.clear();
+    kept_bases_.clear();
+    kept_logs_.clear();
+    footings_.clear();
+    const std::vector<End> ends = catalog_.ends();
+    doubts_own_clock_ = !ends.empty() && ends.back().time > now_ + day;
+    std::vector<End> restorable;
     for (const End& end : ends) {
-      if (!has_latest || is_recent(end.time)) has_latest |= keep_way_to(end.commit);
+      const Path path = catalog_.path_to(end.commit);
+      if (!path.bases.empty()) restorable.push_back(end);
+      if (is_recent(end.time) || reaches_into_period(path)) kept_ends_.insert(end.commit);
     }
-    if (catalog_.head()) keep_way_to(id_of(catalog_.head()->last));
+    // Until the latest commit has a base, the latest that can be restored stays too.
+    for (const std::vector<End>& some : {ends, restorable}) {
+      for (const End& end : latest_among(catalog_, some)) kept_ends_.insert(end.commit);
+    }
+    // A copy that was put back goes on from its head, which need not be an end.
+    for (const auto& [name, head] : catalog_.heads()) {
+      if (name == head_name || is_recent(head.reach.time)) kept_ends_.insert(id_of(head.last));
+    }
+    for (const CommitId end : kept_ends_) keep_way_to(end);
+
+    std::vector<const Base*> unneeded;
+    for (const Base& base : catalog_.bases()) {
+      if (!kept_bases_.contains(base.name.id)) unneeded.push_back(&base);
+    }
+    if (!unneeded.empty()) std::ranges::for_each(footings_, [&](Base* base) { check(*base); });
+    return unneeded;
   }
 
-  // False if it has no base. One may be under way, so its log is kept.
-  bool keep_way_to(CommitId last) {
+  // If a clock was set back, its end need not have its latest time.
+  bool reaches_into_period(const Path& path) const {
+    return std::ranges::any_of(path.steps,
+                               [&](const auto& step) { return is_recent(step.object->name.times.high); }) ||
+           std::ranges::any_of(path.bases,
+                               [&](const Base* base) { return is_recent(base->name.times.high); });
+  }
+
+  void keep_way_to(CommitId last) {
     const Path path = catalog_.path_to(last);
-    const CommitNumber needed = last_commit_before_period(path);
-    auto base = std::ranges::upper_bound(path.bases, needed, {},
-                                         [](const Base* each) { return each->name.commit.number; });
-    if (base != path.bases.begin()) --base;
-    while (base != path.bases.begin() && !is_sound(**base)) --base;
-    for (const Path::Step& step :
-         path.bases.empty() ? path.steps : path.steps_after((*base)->name.commit.number))
-      kept_logs_.insert(step.object);
-    for (; base != path.bases.end(); ++base) kept_bases_.insert((*base)->name.id);
-    return !path.bases.empty();
+    const auto later = std::ranges::upper_bound(path.bases, last_commit_before_period(path), {},
+                                                [](const Base* each) { return each->name.commit.number; });
+    // With no sound base before the period all stays, since one may be under way, or may only have been misread.
+    const bool has_footing = later != path.bases.begin();
+    const CommitNumber first = has_footing ? footings_.emplace_back(later[-1])->name.commit.number : 0;
+    for (const Base& base : catalog_.bases()) {
+      const bool is_wanted = !has_footing || &base == later[-1] || base.name.commit.number > first ||
+                             is_recent(base.name.times.high);
+      if (is_wanted && catalog_.is_on(path, base.name.commit)) kept_bases_.insert(base.name.id);
+    }
+    for (const Path::Step& step : path.steps_after(first)) kept_logs_.insert(step.object);
+    // The log is not read, so another archiver's object of the same commits may be the only sound one.
+    for (const LogObject& log : catalog_.logs()) {
+      if (kept_logs_.contains(&log) || is_recent(log.name.times.high)) continue;
+      if (log.name.last.number > first && log.name.parent.number < last.number &&
+          (catalog_.is_on(path, log.name.last) || catalog_.is_on(path, log.name.parent)))
+        kept_logs_.insert(&log);
+    }
   }
 
   CommitNumber last_commit_before_period(const Path& path) {
@@ -128,14 +170,12 @@ class Pruner {
   }
 
   // The older bases are given up for this one, so it is read first.
-  bool is_sound(Base& base) {
-    if (checked_bases_.insert(base.name.id).second) {
-      ops::Meter meter(store_.place(), {0, {}});
-      Checker checker(catalog_, meter);
-      checker.check(base);
-      checker.finish();
-    }
-    return !base.is_damaged;
+  void check(Base& base) {
+    if (!checked_bases_.insert(base.name.id).second) return;
+    ops::Meter meter(store_.place(), {0, {}});
+    Checker checker(catalog_, meter);
+    checker.check(base);
+    checker.finish();
   }
 
   void read_holds() {
@@ -180,6 +220,8 @@ class Pruner {
   const RecordTime now_ = record_time_now();
   Catalog catalog_{store_};
   bool doubts_own_clock_ = false;
+  std::set<CommitId> kept_ends_;
+  std::vector<Base*> footings_;  // of each history that stays, the last base before the period
   std::set<uint64_t> kept_bases_;
   std::set<uint64_t> checked_bases_;
   std::set<const LogObject*> kept_logs_;

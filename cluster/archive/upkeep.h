@@ -12,12 +12,12 @@ void verify(Catalog& catalog, const OnProgress& on_progress);
 struct Pruned {
   uint64_t objects = 0;
   uint64_t bytes = 0;
-  uint64_t held_objects = 0;  // that would have gone too, but for a hold
+  uint64_t held_objects = 0;  // that would have gone too, but for a hold or a write that may be under way
 };
 
 RecordTime time_ago(std::chrono::milliseconds age);
 
-// Leaves every moment from `since` on as restorable as it was, and the latest in any case.
+// Leaves every moment from `since` on as restorable as it was, and in any case each commit that "the latest" could mean.
 Pruned prune(Store& store, RecordTime since, bool is_dry_run);
 
 }  // namespace wharf::archive

@@ -3,6 +3,7 @@
 #include <malloc.h>
 
 #include "api/state.h"
+#include "archive/histories.h"
 #include "archive/reports.h"
 #include "archive/restore.h"
 #include "archive/upkeep.h"
@@ -62,8 +63,12 @@ int list_contents(const Given& given, bool verifies) {
   cli::write_out(given.json ? contents_as_json(catalog) : contents_as_text(catalog));
   if (!catalog.damage().empty()) return cli::damaged;
   if (verifies) {
-    const Found latest = find_goal(catalog, {});
-    if (catalog.path_to(latest.commit).bases.empty()) fail_unreachable(catalog, {}, latest);
+    const std::vector<End> latest = latest_among(catalog, catalog.ends());
+    if (latest.empty()) fail_unreachable(catalog, {}, std::nullopt);
+    for (const End& end : latest) {
+      if (catalog.path_to(end.commit).bases.empty())
+        fail_unreachable(catalog, {}, Found{end.commit, {end.point(), end.time}});
+    }
     if (!gaps_between(periods_in(catalog)).empty()) return cli::has_problems;
   }
   return cli::success;
@@ -81,7 +86,7 @@ void prune_archive(const Given& given) {
       pruned.held_objects == 0
           ? ""
           : fmt::format(
-                "; {} more stay for a restore or a base that is under way, or that was within 10 minutes",
+                "; {} more stay for a restore or a write that is under way, or that was within 10 minutes",
                 pruned.held_objects)));
 }
 
@@ -120,8 +125,8 @@ void forget_archive(const Given& given) {
     if (!read_statuses(platform::resolve_path(given.database)).empty()) return;
   }
   Database database = Database::open(given.database, {.create = false, .local_reads = true});
-  replica::keep_log_of_lone(Database::State::engine_behind(database).pager(), 0);
   remove_statuses(platform::resolve_path(given.database), std::nullopt);
+  replica::keep_log_of_lone(Database::State::engine_behind(database).pager(), 0);
   database.close();
 }
 

@@ -11,6 +11,9 @@ using platform::File;
 
 constexpr size_t file_bytes = 4096;
 constexpr size_t text_bytes_max = (file_bytes - sizeof(Status::Figures)) / 2;
+constexpr size_t digest_offset = file_bytes - sizeof(uint64_t);
+constexpr size_t place_digits = 8;
+constexpr uint64_t lock_bytes = uint64_t{1} << 40;  // each archiver locks one of them
 constexpr size_t name_bytes_max = 200;
 constexpr int reads_max = 3;  // one may overlap a write
 
@@ -26,7 +29,8 @@ std::optional<Status> read_status(const platform::Path& path, uint64_t seed) {
     if (file->read(0, bytes) != bytes.size() || !is_sealed(bytes, seed)) continue;
     const auto figures = load<Status::Figures>(bytes.data());
     return Status{figures, bytes.substr(sizeof figures, figures.place_bytes),
-                  bytes.substr(sizeof figures + text_bytes_max, figures.error_bytes)};
+                  bytes.substr(sizeof figures + text_bytes_max, figures.error_bytes),
+                  load<uint64_t>(&bytes[digest_offset])};
   }
   return std::nullopt;
 }
@@ -35,28 +39,42 @@ void for_each_status(const platform::Path& main,
                      const std::function<void(const platform::Path&, const Status&)>& visit) {
   for (const platform::Path& path : platform::neighbours_of(main)) {
     if (!path.name().starts_with(prefix_for(main))) continue;
-    if (const std::optional<Status> status = read_status(path, checksum(main.name()))) visit(path, *status);
+    if (const std::optional<Status> status = read_status(path, checksum(main.name()))) {
+      visit(path, *status);
+    } else if (main.name().size() < name_bytes_max &&
+               path.name().size() == prefix_for(main).size() + place_digits) {
+      visit(path,
+            {.figures = {}, .place = std::string(path.name()), .last_error = "", .is_unreadable = true});
+    }
   }
 }
 
 }  // namespace
 
-void write_status(const File& database, Status status) {
+void StatusFile::write(Status status) {
   std::string bytes(file_bytes, '\0');
   Status::Figures& figures = status.figures;
   figures.place_bytes = status.place.copy(&bytes[sizeof figures], text_bytes_max);
-  figures.error_bytes = status.last_error.copy(&bytes[sizeof figures + text_bytes_max], text_bytes_max);
+  figures.error_bytes =
+      status.last_error.copy(&bytes[sizeof figures + text_bytes_max], text_bytes_max - sizeof(uint64_t));
+  store(&bytes[digest_offset], status.last_digest);
   store(bytes.data(), figures);
-  const platform::Path& main = database.path();
+  const platform::Path& main = database_.path();
   seal(bytes, checksum(main.name()));
+  if (file_ && file_->has_its_name()) return file_->write(0, bytes);
   const platform::Path path =
-      main.with_name(concat(prefix_for(main), std::hex, std::setfill('0'), std::setw(8),
+      main.with_name(concat(prefix_for(main), std::hex, std::setfill('0'), std::setw(place_digits),
                             static_cast<uint32_t>(checksum(status.place))));
   std::optional<File> file = File::open_found(path, Access::write);
-  if (!file) file = File::create_like(path, database);
+  if (!file) file = File::create_like(path, database_);
   if (!file) file = File::open_found(path, Access::write);  // which another archiver has just made
   if (!file || file->status().links != 1) fail(Errc::read_only, path, "cannot be written; remove it");
+  // A reader's lock could keep this one out, and must not stop an archive.
+  file->try_lock(file_bytes + platform::random_u64() % lock_bytes, 1, platform::LockKind::exclusive);
   file->write(0, bytes);
+  file->sync();
+  file->sync_directory(path);
+  file_ = std::move(file);
 }
 
 std::vector<Status> read_statuses(const platform::Path& database) {
@@ -67,14 +85,29 @@ std::vector<Status> read_statuses(const platform::Path& database) {
   return statuses;
 }
 
+Need need_for_log(const platform::Path& database, CommitNumber last, uint64_t digest) {
+  const std::vector<Status> statuses = read_statuses(database);
+  if (statuses.empty()) return Need::no_archive;
+  const auto has_all = [&](const Status& status) {
+    return !status.is_unreadable && status.figures.last.number == last && status.last_digest == digest;
+  };
+  return std::ranges::all_of(statuses, has_all) ? Need::later_commits : Need::present_commits;
+}
+
 size_t remove_statuses(const platform::Path& database, const std::optional<std::string>& place) {
-  size_t count = 0;
+  std::vector<platform::Path> paths;
   for_each_status(database, [&](const platform::Path& path, const Status& status) {
     if (place.value_or(status.place) != status.place) return;
-    if (!platform::remove_if_permitted(path)) fail(Errc::read_only, path, "cannot be removed");
-    ++count;
+    const std::optional<File> file = File::open_found(path, Access::read);
+    if (file && file->find_lock(file_bytes, lock_bytes, platform::LockKind::shared))
+      fail(Errc::busy, database, "still has an archiver for ", status.place,
+           "; stop that, and wait until it has exited");
+    paths.push_back(path);
   });
-  return count;
+  for (const platform::Path& path : paths) {
+    if (!platform::remove_if_permitted(path)) fail(Errc::read_only, path, "cannot be removed");
+  }
+  return paths.size();
 }
 
 }  // namespace wharf::archive

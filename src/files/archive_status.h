@@ -25,12 +25,31 @@ struct Status {
   } figures;
   std::string place;
   std::string last_error;
+  uint64_t last_digest = 0;    // of the history that ends with `figures.last`. Releases before 0.7 leave it 0
+  bool is_unreadable = false;  // then `place` is the name of its file, and nothing else is known
 };
 
-// None syncs, and a file that a crash has damaged counts as none. The paths must have been resolved.
-void write_status(const platform::File& database, Status status);
+// An archiver's hold on its status. While that lasts, the status cannot be forgotten.
+class StatusFile {
+ public:
+  explicit StatusFile(const platform::File& database) : database_(database) {}
+
+  // Only the first write is synced. A crash may then leave an older status, which counts as behind, but does leave one.
+  void write(Status status);
+
+ private:
+  const platform::File& database_;
+  std::optional<platform::File> file_;
+};
+
+// The paths must have been resolved.
 std::vector<Status> read_statuses(const platform::Path& database);
-// Of one place, or of all. It returns how many there were.
+
+// What the database's archives need of its kept log. Whatever would give that up asks here first.
+enum class Need { no_archive, later_commits, present_commits };
+Need need_for_log(const platform::Path& database, CommitNumber last, uint64_t digest);
+
+// Of one place, or of all. It returns how many there were. Errc::busy, with none removed, if an archiver holds one.
 size_t remove_statuses(const platform::Path& database, const std::optional<std::string>& place);
 
 }  // namespace wharf::archive

@@ -37,7 +37,8 @@ uint64_t tag_after(std::span<const ForeignEntry> entries, uint64_t tag) {
 // Each change is a record, so it follows the database's size only in steps.
 uint64_t usual_log_keep_bytes(const Pager& pager) {
   const uint64_t quarter = std::bit_floor(pager.files().main().status().size / 16) * 4;
-  return std::clamp(quarter, usual_keep_bytes_min, usual_keep_bytes_max);
+  return std::max(std::clamp(quarter, usual_keep_bytes_min, usual_keep_bytes_max),
+                  uint64_t{node_settings(pager.log().region()).keep_kib} << 10);
 }
 
 void keep_log_of_lone(Pager& pager, uint64_t bytes) try {

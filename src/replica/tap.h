@@ -22,6 +22,7 @@ struct Moment {
   Point point() const { return {tag, number}; }
 };
 
+// For one who was given no size. It is never less than the database keeps already, since somebody may have asked for that.
 uint64_t usual_log_keep_bytes(const Pager& pager);
 
 // With 0 it keeps none again. A member of a cluster is left as it is, since its relay decides.

@@ -60,8 +60,11 @@ void Archivist::archive(Database& database) try {
 void Archivist::report(Pager& pager, Moment last) {
   if (world_.plan.seed / 4 % 2 == 0) return;
   reported_ = std::max(reported_, last.number);
-  archive::write_status(pager.files().main(),
-                        {.figures = {.last = last.point()}, .place = "the archive", .last_error = ""});
+  archive::StatusFile(pager.files().main())
+      .write({.figures = {.last = last.point()},
+              .place = "the archive",
+              .last_error = "",
+              .last_digest = last.digest});
 }
 
 void Archivist::forget(Database& database) {

@@ -1,0 +1,103 @@
+// Copies of a database that share its place, and who may give up its kept log.
+#include <unistd.h>
+
+#include <fstream>
+
+#include "fixture.h"
+#include "wharf/operations.h"
+
+namespace wharf::archive::test {
+namespace {
+
+class Copies : public Archive {
+ protected:
+  Copies() {
+    fs::create_directory(directory_.file("live"));
+    path_ = directory_.file("live/port.db");
+  }
+  void copy(const char* from, const char* to) {
+    database_.reset();
+    fs::remove_all(directory_.file(to));
+    fs::create_directory(directory_.file(to));
+    for (const fs::directory_entry& entry : fs::directory_iterator(directory_.file(from))) {
+      if (entry.is_regular_file()) fs::copy(entry, directory_.file(to));
+    }
+  }
+};
+
+TEST_F(Copies, OneThatIsPutBackAnswersForNoTimeBeforeThat) {
+  write();
+  take_base();
+  copy("live", "old");
+  const State pruned = write();
+  write();
+  take_base();
+  expect_command({"archive", "prune", place_, "--keep", "0s"}, 0);
+  const State kept = write();
+  Relay(path_, place_).stop();
+  copy("old", "live");
+  take_base();
+  expect_command(restoring(pruned.time), 1);
+  expect_restores(kept);
+}
+
+TEST_F(Copies, OneThatIsOnlyLookedAtNeitherPassesForTheLatestNorPrunesIt) {
+  const State early = write();
+  take_base();
+  const State last = write();
+  Relay(path_, place_).stop();
+  const std::string staging = directory_.file("staging.db");
+  expect_command({"restore", staging, "--archive", place_, "--until", early.point}, 0);
+  expect_command({"archive", "base", staging, place_}, 0);
+  expect_command(restoring("latest"), 2, last.point);
+  expect_command({"archive", "prune", place_, "--keep", "0s"}, 0);
+  expect_restores(last.point, last);
+}
+
+TEST_F(Archive, ABaseLeavesTheSizeOfTheKeptLog) {
+  write();
+  Relay(path_, place_, {"--keep-log", "256KiB"}).stop();
+  take_base();
+  write(400);
+  expect_command({"archive", "base", path_, place_}, 0, "there is a gap");
+}
+
+TEST_F(Archive, WhoseStatusCannotBeReadCountsAsBehind) {
+  write();
+  take_base();
+  for (const fs::directory_entry& entry : fs::directory_iterator(fs::path(path_).parent_path())) {
+    if (entry.path().filename().string().starts_with(".port.db-archive-")) fs::resize_file(entry, 0);
+  }
+  const State lacked = write();
+  write();
+  compact(database());
+  database_.reset();
+  expect_command({"archive", "base", path_, directory_.file("other")}, 0);
+  expect_command({"archive", "status", path_}, 1, "cannot be read");
+  take_base();
+  expect_restores(lacked);
+}
+
+TEST_F(Archive, IsNotForgottenWhileItsArchiverLives) {
+  write();
+  Relay relay(path_, place_);
+  await_archived();
+  expect_command({"archive", "forget", path_}, 4, "still has an archiver");
+  relay.stop();
+  expect_command({"archive", "forget", path_}, 0);
+}
+
+TEST_F(Archive, InAFolderFollowsNoUsersLinkToRootsFiles) {
+  write();
+  take_base();
+  const std::string link = place_ + "/head", roots = directory_.file("roots");
+  fs::rename(link, roots);
+  std::ofstream(roots + "/head") << "a program";
+  fs::create_symlink(roots, link);
+  if (geteuid() != 0 || lchown(link.c_str(), 4001, 4001) != 0) GTEST_SKIP() << "this needs root";
+  EXPECT_THAT(run({WHARF_COMMAND, "archive", "base", path_, place_}).output, HasSubstr("symbolic link"));
+  EXPECT_EQ(file_text(roots + "/head"), "a program");
+}
+
+}  // namespace
+}  // namespace wharf::archive::test

@@ -1,0 +1,154 @@
+// Pruning and the choice of the latest commit, against a model, on random histories that fork.
+#include <set>
+
+#include "archive/goal.h"
+#include "archive/upkeep.h"
+#include "fixture.h"
+
+namespace wharf::archive::test {
+namespace {
+
+class MemoryStore final : public Store {
+ public:
+  MemoryStore() : Store("memory") {}
+
+  void put(const std::string& name, ByteSpan bytes) override {
+    objects[name].assign(bytes.data(), bytes.size());
+  }
+  std::optional<std::string> get(const std::string& name) override {
+    return objects.contains(name) ? std::optional(objects.at(name)) : std::nullopt;
+  }
+  void remove(const std::vector<std::string>& names) override {
+    for (const std::string& name : names) objects.erase(name);
+  }
+  std::vector<Listed> list(const std::string& folder) override {
+    std::vector<Listed> found;
+    for (const auto& [name, bytes] : objects) {
+      if (name.starts_with(folder + "/")) found.push_back({name, bytes.size()});
+    }
+    return found;
+  }
+
+  std::map<std::string, std::string> objects;
+};
+
+// Stores what archivers would, and knows which databases are still in use.
+struct Model {
+  explicit Model(uint64_t seed) : random(seed) {
+    take_base(in_use.emplace_back(Moment{1, ++serial, 1, clock, 0}));
+    for (uint64_t copies = random.below(4);; --copies) {
+      for (uint64_t objects = random.between(2, 5); objects != 0; --objects) write(in_use[0]);
+      if (copies == 0) break;
+      in_use[0] = any_copy();
+      has_returned |= abandoned.contains(in_use[0].digest);
+      for (const Moment& commit : commits) {
+        if (commit.time > in_use[0].time) abandoned.insert(commit.digest);
+      }
+    }
+    if (!random.one_in(3)) return;
+    in_use.push_back(any_copy());
+    for (const size_t database : {1, 0, 1, 1}) write(in_use[database]);
+  }
+
+  Moment any_copy() { return object_ends[random.below(object_ends.size() - 1)]; }
+
+  void write(Moment& last) {
+    LogWriter writer(page_bytes);
+    writer.begin(last);
+    const uint64_t own_serial = ++serial;
+    for (uint64_t count = random.between(1, 4); count != 0; --count) {
+      clock += 10;
+      last = commits.emplace_back(Moment{last.number + 1, clock, own_serial, clock, 0});
+      writer.try_add(last, {});
+      if (random.one_in(5)) take_base(last);
+    }
+    writer.put(store, own_serial, {clock + 1}, 0);
+    object_ends.push_back(last);
+  }
+
+  void take_base(const Moment& commit) {
+    const BaseName name{serial, id_of(commit), commit.tag, {commit.time, commit.time + 1},
+                        {},     commit.digest, 1};
+    put_object(store, PartName{name.id, 0}.text(), {});
+    put_object(
+        store, name.text(),
+        bytes_of(Manifest{
+            .page_bytes = page_bytes, .segment_bytes = 4 << 20, .page_count = 100, .part_pages = 2048}));
+  }
+
+  void spoil_any(const char* folder) {
+    const std::vector<Listed> listed = store.list(folder);
+    store.objects[listed[random.below(listed.size())].name].back() ^= 1;
+  }
+
+  std::set<CommitId> restorable() {
+    Catalog catalog(store);
+    verify(catalog, {});
+    std::set<CommitId> found;
+    for (const Moment& commit : commits) {
+      if (!catalog.path_to(id_of(commit)).bases.empty()) found.insert(id_of(commit));
+    }
+    return found;
+  }
+
+  std::optional<CommitId> latest() {  // nullopt if it is refused as ambiguous
+    Catalog catalog(store);
+    std::optional<CommitId> found;
+    caught([&] { found = find_goal(catalog, {}).commit; }, Errc::invalid_argument);
+    return found;
+  }
+
+  static constexpr uint32_t page_bytes = 4096;
+  wharf::test::Random random;
+  MemoryStore store;
+  uint64_t serial = 0;
+  RecordTime clock = 1000;
+  std::vector<Moment> commits, object_ends, in_use;
+  std::set<uint64_t> abandoned;
+  bool has_returned = false;  // to an abandoned history, which an archive cannot tell from two in use
+};
+
+constexpr uint64_t seeds = 150;
+
+TEST(ForkedHistories, HaveALatestCommitOnlyIfOneDatabaseIsInUse) {
+  for (uint64_t seed = 0; seed < seeds; ++seed) {
+    Model model(seed);
+    if (model.has_returned && !model.latest()) continue;
+    ASSERT_EQ(model.latest(), model.in_use.size() == 1 ? std::optional(id_of(model.in_use[0])) : std::nullopt)
+        << seed;
+  }
+}
+
+TEST(ForkedHistories, LoseNothingThatIsWantedToPruningBesideDamage) {
+  uint64_t removed = 0;
+  for (uint64_t seed = 0; seed < seeds; ++seed) {
+    Model model(seed);
+    for (const char* folder : {LogName::folder, PartName::folder}) {
+      if (model.random.one_in(2)) model.spoil_any(folder);
+    }
+    const RecordTime since = model.random.between(1000, model.clock + 20);
+    const std::set<CommitId> before = model.restorable();
+    removed += prune(model.store, since, false).objects;
+    const std::set<CommitId> after = model.restorable();
+    std::vector<Moment> wanted = model.in_use;
+    std::ranges::copy_if(model.commits, std::back_inserter(wanted),
+                         [&](const Moment& commit) { return commit.time >= since; });
+    for (const Moment& commit : wanted)
+      ASSERT_EQ(after.contains(id_of(commit)), before.contains(id_of(commit))) << seed << " " << commit.time;
+  }
+  EXPECT_GT(removed, seeds);
+}
+
+TEST(ForkedHistories, ArePrunedDownToANewBase) {
+  for (uint64_t seed = 0; seed < seeds; ++seed) {
+    Model model(seed);
+    if (model.in_use.size() != 1 || model.has_returned) continue;
+    model.take_base(model.in_use[0]);
+    prune(model.store, model.clock + 10, false);
+    ASSERT_EQ(model.store.objects.size(), 2U) << seed;
+    ASSERT_EQ(model.latest(), id_of(model.in_use[0])) << seed;
+  }
+}
+
+}  // namespace
+}  // namespace wharf::archive::test
