@@ -35,7 +35,22 @@ std::string encode(const Schema& schema) {
   return row;
 }
 
-Schema decode(std::string_view name, Bytes row) {
+Layout locate(Snapshot& snapshot, const Schema& schema) {
+  const auto table = [&](const std::string& name) {
+    if (const std::optional<Table> found = snapshot.find_table(name)) return *found;
+    fail(schema,
+         "their table " + quoted_name(name) + " was dropped as a plain table; restore it from a backup",
+         Errc::corrupt);
+  };
+  Layout layout{schema, table(rows_table_name(schema))};
+  for (const Index& index : schema.indexes)
+    layout.index_tables.push_back(table(index_table_name(schema, index)));
+  return layout;
+}
+
+}  // namespace
+
+Schema decode_schema(std::string_view name, Bytes row) {
   Schema schema{.name = std::string(name)};
   const auto below = [&](size_t limit) {
     const auto number = static_cast<size_t>(take<int64_t>(row));
@@ -60,21 +75,6 @@ Schema decode(std::string_view name, Bytes row) {
   return schema;
 }
 
-Layout locate(Snapshot& snapshot, const Schema& schema) {
-  const auto table = [&](const std::string& name) {
-    if (const std::optional<Table> found = snapshot.find_table(name)) return *found;
-    fail(schema,
-         "their table " + quoted_name(name) + " was dropped as a plain table; restore it from a backup",
-         Errc::corrupt);
-  };
-  Layout layout{schema, table(rows_table_name(schema))};
-  for (const Index& index : schema.indexes)
-    layout.index_tables.push_back(table(index_table_name(schema, index)));
-  return layout;
-}
-
-}  // namespace
-
 void fail_undefined(std::string_view name) {
   throw Error(Errc::not_found, "there are no records called " + quoted_name(name) + "; define them first");
 }
@@ -93,7 +93,7 @@ std::optional<Layout> read_layout(Snapshot& snapshot, std::string_view name) {
   const std::optional<Table> catalogue = snapshot.find_table(catalogue_name);
   const std::optional<Bytes> stored = catalogue ? snapshot.peek(*catalogue, name) : std::nullopt;
   if (!stored) return std::nullopt;
-  return locate(snapshot, decode(name, *stored));
+  return locate(snapshot, decode_schema(name, *stored));
 }
 
 void store_schema(Transaction& transaction, const Schema& schema) {
@@ -107,13 +107,15 @@ Records::State::~State() {
 }
 
 const std::shared_ptr<const Layout>& Records::State::layout(Snapshot& snapshot) {
+  // A load after a drop brings the same row back, with other tables.
+  const std::optional<Table> rows = snapshot.find_table(rows_table_name_);
   const std::optional<Bytes> stored = snapshot.peek(catalogue_, name_);
   if (!stored) fail_undefined(name_);
   for (const Seen* seen = latest_; seen != nullptr; seen = seen->earlier) {
-    if (seen->stored == *stored) return seen->layout;
+    if (seen->stored == *stored && seen->layout->rows == rows) return seen->layout;
   }
   auto added = std::make_unique<Seen>(Seen{std::string(*stored), nullptr, latest_});
-  added->layout = std::make_shared<Layout>(locate(snapshot, decode(name_, added->stored)));
+  added->layout = std::make_shared<Layout>(locate(snapshot, decode_schema(name_, added->stored)));
   while (!latest_.compare_exchange_weak(added->earlier, added.get())) continue;
   return added.release()->layout;
 }

@@ -19,12 +19,14 @@ struct Layout : Schema {
   std::vector<Table> index_tables;
 };
 
+Schema decode_schema(std::string_view name, Bytes row);
 std::optional<Layout> read_layout(Snapshot& snapshot, std::string_view name);
 void store_schema(Transaction& transaction, const Schema& schema);  // creates the tables that it lacks
 
 class [[gnu::visibility("hidden")]] Records::State {
  public:
-  State(Table catalogue, std::string_view name) : catalogue_(catalogue), name_(name) {}
+  State(Table catalogue, std::string_view name)
+      : catalogue_(catalogue), name_(name), rows_table_name_(rows_table_name({.name = name_})) {}
   State(const State&) = delete;
   State& operator=(const State&) = delete;
   ~State();
@@ -44,6 +46,7 @@ class [[gnu::visibility("hidden")]] Records::State {
 
   Table catalogue_;
   std::string name_;
+  std::string rows_table_name_;
   std::atomic<const Seen*> latest_ = nullptr;
 };
 

@@ -26,6 +26,15 @@ std::chrono::nanoseconds BusyHandler::more_time() const {
   return time;
 }
 
+// A handler that has given up, or that sleeps by itself, grants less than `wait_min`.
+void BusyHandler::charge(std::chrono::nanoseconds waited) const {
+  while (waited >= wait_min) {
+    const std::chrono::nanoseconds granted = more_time();
+    if (granted < wait_min) return;
+    waited -= granted;
+  }
+}
+
 bool BusyHandler::skips_sleep(int microseconds) {
   if (skipped != nullptr) *skipped += std::chrono::microseconds(microseconds);
   return skipped != nullptr;

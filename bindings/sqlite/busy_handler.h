@@ -11,6 +11,8 @@ namespace wharf::sqlite {
 struct BusyHandler {
   // Calls it. Zero once it gives up.
   std::chrono::nanoseconds more_time() const;
+  // Takes time that was spent in another wait off the busy timeout.
+  void charge(std::chrono::nanoseconds waited) const;
   // For the VFS's xSleep. False if this thread is to sleep after all.
   static bool skips_sleep(int microseconds);
 

@@ -102,10 +102,12 @@ void open_main_file(const char* path, int flags, sqlite3_file* file) {
   *static_cast<File*>(file) = {{&main_methods}, new MainFile(path, flags)};
 }
 
-bool try_open_journal(sqlite3_file* main, sqlite3_file* file) {
-  if (main->pMethods != &main_methods) return false;
+bool is_on_wharf(const sqlite3_file* main) {
+  return main->pMethods == &main_methods;
+}
+
+void open_journal(sqlite3_file* main, sqlite3_file* file) {
   *static_cast<File*>(file) = {{&journal_methods}, &main_of(main)};
-  return true;
 }
 
 }  // namespace wharf::sqlite

@@ -15,7 +15,7 @@ struct File : sqlite3_file {
 };
 
 void open_main_file(const char* path, int flags, sqlite3_file* file);
-// False if `main` is not one of ours.
-bool try_open_journal(sqlite3_file* main, sqlite3_file* file);
+bool is_on_wharf(const sqlite3_file* main);
+void open_journal(sqlite3_file* main, sqlite3_file* file);
 
 }  // namespace wharf::sqlite

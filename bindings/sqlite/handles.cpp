@@ -49,7 +49,7 @@ std::optional<Handle::Entry> find_open(const std::string& path, bool read_only) 
 
 }  // namespace
 
-Handle::Handle(const std::string& path, bool read_only, bool create) {
+Handle::Handle(const char* path, bool read_only, bool create) {
   std::optional<Entry> entry = find_open(path, read_only);
   if (!entry) {
     const Database database =
@@ -62,6 +62,8 @@ Handle::Handle(const std::string& path, bool read_only, bool create) {
                               .label = label_from_environment()});
     entry = {path, file_at(path), read_only, database};
   }
+  entry->journal_name = sqlite3_filename_journal(path);
+  entry->log_name = sqlite3_filename_wal(path);
   const std::lock_guard lock(registry().mutex);
   entry_ = registry().entries.insert(registry().entries.begin(), *entry);
 }
@@ -75,11 +77,16 @@ Handle::~Handle() {
   guarded(SQLITE_IOERR_CLOSE, [&] { return last.close(), SQLITE_OK; });
 }
 
-bool Handle::names_a_journal(std::string_view name) {
-  if (!name.ends_with("-journal") && !name.ends_with("-wal")) return false;
-  const std::string_view path = name.substr(0, name.rfind('-'));
+bool Handle::was_replaced() const {
+  const auto file = file_at(entry_->path);
+  return file != entry_->file && file != decltype(file){};
+}
+
+bool Handle::names_a_journal(const char* name) {
   const std::lock_guard lock(registry().mutex);
-  return std::ranges::any_of(registry().entries, [&](const Entry& entry) { return entry.path == path; });
+  return std::ranges::any_of(registry().entries, [&](const Entry& entry) {
+    return name == entry.journal_name || name == entry.log_name;
+  });
 }
 
 }  // namespace wharf::sqlite

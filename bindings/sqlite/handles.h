@@ -13,7 +13,8 @@ namespace wharf::sqlite {
 // One connection's share.
 class Handle {
  public:
-  Handle(const std::string& path, bool read_only, bool create);
+  // `path` is the very pointer that SQLite gave to xOpen.
+  Handle(const char* path, bool read_only, bool create);
   Handle(const Handle&) = delete;
   Handle& operator=(const Handle&) = delete;
   ~Handle();  // reports a failure to close, which SQLite would ignore
@@ -26,9 +27,11 @@ class Handle {
   }
   bool this_thread_is_writing() const { return entry_->writing_thread->load() == std::this_thread::get_id(); }
 
-  // Whether it is SQLite's name for the journal or log of an open database. Such a file is never ours: one that SQLite
-  // left from before an import must be neither played back nor deleted.
-  static bool names_a_journal(std::string_view name);
+  bool was_replaced() const;  // whether another file has its name by now
+
+  // Whether SQLite means the journal or log of one of our connections, which have no such files. It goes by the pointer,
+  // since another connection may use the same name for a file of SQLite's own.
+  static bool names_a_journal(const char* name);
 
   struct Entry {
     std::string path;
@@ -38,6 +41,8 @@ class Handle {
     Database database;
     std::shared_ptr<std::atomic<std::thread::id>> writing_thread =
         std::make_shared<std::atomic<std::thread::id>>();
+    const char* journal_name = nullptr;
+    const char* log_name = nullptr;
   };
 
  private:

@@ -15,22 +15,12 @@ using Clock = std::chrono::steady_clock;
 constexpr auto guess_wait_max = 2s;
 constexpr auto long_turn = 100ms;
 
-bool is_word(const char* text, const char* word) {
-  return text != nullptr && sqlite3_stricmp(text, word) == 0;
-}
-
-uint64_t big_endian(std::span<const char> bytes) {
-  uint64_t number = 0;
-  for (const char byte : bytes) number = number << 8 | static_cast<uint8_t>(byte);
-  return number;
-}
-
 }  // namespace
 
 MainFile::MainFile(const char* path, int flags)
     : path_(path),
       read_only_((flags & SQLITE_OPEN_READONLY) != 0),
-      handle_(path_, read_only_, (flags & SQLITE_OPEN_CREATE) != 0),
+      handle_(path, read_only_, (flags & SQLITE_OPEN_CREATE) != 0),
       file_(path_) {
   const bool never_locks = sqlite3_uri_boolean(path, "immutable", 0) != 0;
   if (never_locks) file_.open(snapshot_.emplace(handle_.database().snapshot()));
@@ -61,11 +51,12 @@ std::optional<Transaction> MainFile::take_writer() {
 
 int MainFile::read(std::span<char> out, uint64_t offset) {
   with_view([&](Snapshot& view) { file_.read(view, offset, out); });
+  if (level_ != SQLITE_LOCK_NONE) caches_.show(file_, offset, out);
   return offset + out.size() <= file_.size() ? SQLITE_OK : SQLITE_IOERR_SHORT_READ;
 }
 
 int MainFile::write(Bytes bytes, uint64_t offset) {
-  file_.write(writer(), offset, bytes);
+  file_.write(writer(), offset, caches_.to_store(offset, bytes));
   return SQLITE_OK;
 }
 
@@ -87,38 +78,62 @@ int MainFile::lock(int level) {
   return code;
 }
 
-// A query is never refused for want of a turn that it may not need, and does not wait for its own thread.
+// SQLite tries again after SQLITE_BUSY, and would count a wait for the disk or for other hosts as one short try.
 int MainFile::begin() {
   snapshot_.reset();
-  const bool may_write = !read_only_ && !query_only_ && connection_ != nullptr;
-  const Intent intent = may_write ? forecast_.begin(*connection_) : Intent::reads;
-  if (intent != Intent::reads && !(forecast_.began_with_query() && handle_.this_thread_is_writing())) {
-    const auto give_up_at =
-        intent == Intent::writes ? Clock::time_point::max() : Clock::now() + guess_wait_max;
-    if (try_begin_writing([&] { return Clock::now() < give_up_at ? busy_handler_.more_time() : 0ns; })) {
-      if (intent == Intent::may_write) took_turn_at_ = Clock::now();
-      return SQLITE_OK;
+  if (connection_ != nullptr) keep_locking_normal(*connection_);
+  const Clock::time_point began_at = Clock::now();
+  std::chrono::nanoseconds granted{};
+  const int code = guarded(SQLITE_IOERR_LOCK, [&] {
+    if (!try_take_turn(granted)) {
+      Snapshot snapshot = handle_.database().snapshot();
+      file_.open(snapshot);
+      snapshot_ = std::move(snapshot);
     }
-  }
-  Snapshot snapshot = handle_.database().snapshot();
-  file_.open(snapshot);
-  snapshot_ = std::move(snapshot);
-  return SQLITE_OK;
+    caches_.note_lock(file_);
+    return SQLITE_OK;
+  });
+  if (code == SQLITE_BUSY) busy_handler_.charge(Clock::now() - began_at - granted);
+  return code;
 }
 
-// What a connection reads here it could store in an attached file, which would not wait for our flush.
+// A query is never refused for want of a turn that it may not need, and does not wait for its own thread.
+bool MainFile::try_take_turn(std::chrono::nanoseconds& granted) {
+  if (read_only_ || pragmas_.is_query_only() || connection_ == nullptr) return false;
+  const Intent intent = forecast_.begin(*connection_);
+  if (intent == Intent::reads || (forecast_.began_with_query() && handle_.this_thread_is_writing()))
+    return false;
+  const auto give_up_at = intent == Intent::writes ? Clock::time_point::max() : Clock::now() + guess_wait_max;
+  const auto more_time = [&] {
+    const std::chrono::nanoseconds more = Clock::now() < give_up_at ? busy_handler_.more_time() : 0ns;
+    granted += more;
+    return more;
+  };
+  try {
+    if (!try_begin_writing(more_time)) return false;
+  } catch (const Error& error) {
+    if (error.code() != Errc::not_primary) throw;
+    return false;
+  }
+  if (intent == Intent::may_write) took_turn_at_ = Clock::now();
+  return true;
+}
+
+// False if others keep the turn until `more_time` gives no more.
 bool MainFile::try_begin_writing(const std::function<std::chrono::nanoseconds()>& more_time) {
-  const bool has_attached = connection_ != nullptr && sqlite3_db_name(*connection_, 2) != nullptr;
+  bool gave_up = false;
+  const auto ask = [&] {
+    const std::chrono::nanoseconds more = more_time();
+    gave_up = more == 0ns;
+    return more;
+  };
   try {
     Transaction writer =
-        handle_.database().begin_exclusive({.sees = has_attached ? Sees::durable : Sees::ordered,
-                                            .tentative = true,
-                                            .timeout = 0ns,
-                                            .more_time = more_time});
+        handle_.database().begin_exclusive({.tentative = true, .timeout = 0ns, .more_time = ask});
     file_.open(writer);
     writer_ = std::move(writer);
   } catch (const Error& error) {
-    if (error.code() != Errc::busy) throw;
+    if (error.code() != Errc::busy || !gave_up) throw;
     report_current_exception(SQLITE_BUSY);
     return false;
   }
@@ -133,7 +148,7 @@ int MainFile::reserve() {
   if (writer_) become_reader();
   const StoredFile seen = file_;
   const int code = guarded(SQLITE_IOERR_LOCK, [&] {
-    if (!try_begin_writing({})) return SQLITE_BUSY;
+    if (!try_begin_writing([] { return 0ns; })) return SQLITE_BUSY;
     return file_.version() == seen.version() && writer().confirm() ? SQLITE_OK : SQLITE_BUSY_SNAPSHOT;
   });
   if (code == SQLITE_OK) {
@@ -148,7 +163,7 @@ int MainFile::reserve() {
 
 void MainFile::become_reader() {
   Transaction ending = take_writer().value();
-  file_.undo(ending);
+  file_.undo();
   snapshot_ = ending.commit_and_read();
 }
 
@@ -156,8 +171,12 @@ int MainFile::unlock(int level) {
   if (level >= level_) return SQLITE_OK;
   level_ = level;
   const bool was_long = took_turn_at_ && Clock::now() - *std::exchange(took_turn_at_, {}) > long_turn;
-  if (writer_) become_reader();
-  if (level != SQLITE_LOCK_NONE) return SQLITE_OK;
+  if (level != SQLITE_LOCK_NONE) {
+    if (writer_) become_reader();
+    return SQLITE_OK;
+  }
+  take_writer();
+  file_.undo();
   snapshot_.reset();
   forecast_.end(was_long);
   return SQLITE_OK;
@@ -168,10 +187,13 @@ int MainFile::commit() {
   if (!writer_) return SQLITE_OK;
   const int code = guarded(SQLITE_IOERR_WRITE, [&] {
     Transaction ending = take_writer().value();
+    if (connection_ != nullptr) keep_locking_normal(*connection_);
     file_.prepare_commit(ending);
     snapshot_ = ending.commit_and_read();
+    caches_.note_commit(file_);
     return SQLITE_OK;
   });
+  if (code != SQLITE_OK) caches_.distrust_pages();
   return code == SQLITE_OK || code == SQLITE_FULL || (code & 0xFF) == SQLITE_IOERR ? code
                                                                                    : SQLITE_IOERR_WRITE;
 }
@@ -179,33 +201,8 @@ int MainFile::commit() {
 // When several files commit together, SQLite ignores failures in its second phase. So we commit in the first, before it
 // has cut the file to the length that its header gives.
 int MainFile::commit_beside_other_files() {
-  std::array<char, 32> header{};
-  file_.read(writer(), 0, header);
-  const uint64_t page_bytes = big_endian(std::span(header).subspan(16, 2));
-  const uint64_t pages = big_endian(std::span(header).subspan(28, 4));
-  file_.truncate(writer(), pages * (page_bytes == 1 ? 65'536 : page_bytes));
+  file_.truncate(writer(), file_.size_in_header());
   return commit();
-}
-
-// Programs ask for WAL mode by habit, and some check the answer. SQLite's other journal modes all work as they are.
-int MainFile::answer_pragma(char** words) {
-  const char* const name = words[1];
-  const char* const value = words[2];
-  const char* answer = nullptr;
-  if (is_word(name, "journal_mode")) {
-    if (value != nullptr) says_wal_ = is_word(value, "wal");
-    if (says_wal_) answer = "wal";
-  } else if (is_word(name, "locking_mode") && is_word(value, "exclusive")) {
-    answer = "normal";
-  } else if (is_word(name, "wharf_version")) {
-    answer = WHARF_VERSION;
-  } else if (is_word(name, "query_only") && value != nullptr) {
-    query_only_ =
-        is_word(value, "1") || is_word(value, "on") || is_word(value, "true") || is_word(value, "yes");
-  }
-  if (answer == nullptr) return SQLITE_NOTFOUND;
-  words[0] = sqlite3_mprintf("%s", answer);
-  return words[0] != nullptr ? SQLITE_OK : SQLITE_NOMEM;
 }
 
 int MainFile::control(int operation, void* argument) {
@@ -221,7 +218,12 @@ int MainFile::control(int operation, void* argument) {
       std::memcpy(&busy_handler_, argument, sizeof busy_handler_);
       return SQLITE_OK;
     case SQLITE_FCNTL_PRAGMA:
-      return answer_pragma(static_cast<char**>(argument));
+      return pragmas_.answer(*connection_, static_cast<char**>(argument));
+    case set_locking_normal_control:
+      return set_locking_normal(*connection_, static_cast<const char*>(argument));
+    case SQLITE_FCNTL_HAS_MOVED:
+      *static_cast<int*>(argument) = handle_.was_replaced() ? 1 : 0;
+      return SQLITE_OK;
     case SQLITE_FCNTL_LOCKSTATE:
       *static_cast<int*>(argument) = level_;
       return SQLITE_OK;

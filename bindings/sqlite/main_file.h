@@ -6,13 +6,15 @@
 //   reserved or more       an exclusive transaction
 //   shared again           a snapshot of what that transaction left
 //
-// A transaction starts from commits that may not be durable, so that writers share flushes. However it ends, it first
-// waits until they are.
+// SQLite ignores errors as it unlocks, which is all that we hear of a rollback, a broken constraint or the commit of a
+// transaction that only read. So what a transaction sees is proved durable and fresh as it begins.
 #pragma once
 
 #include "sqlite/busy_handler.h"
+#include "sqlite/caches.h"
 #include "sqlite/forecast.h"
 #include "sqlite/handles.h"
+#include "sqlite/pragmas.h"
 #include "sqlite/stored_file.h"
 
 namespace wharf::sqlite {
@@ -37,6 +39,7 @@ class MainFile {
 
  private:
   int begin();
+  bool try_take_turn(std::chrono::nanoseconds& granted);
   bool try_begin_writing(const std::function<std::chrono::nanoseconds()>& more_time);
   int reserve();
   int commit();
@@ -45,7 +48,6 @@ class MainFile {
   std::optional<Transaction> take_writer();
   Transaction& writer();
   void with_view(const auto& use);
-  int answer_pragma(char** words);
 
   std::string path_;
   bool read_only_;
@@ -54,14 +56,14 @@ class MainFile {
   sqlite3** connection_ = nullptr;  // the one that is calling, of those that share a cache
   BusyHandler busy_handler_;
   Forecast forecast_;
+  Caches caches_;
+  Pragmas pragmas_;
   // At most one of these is set.
   std::optional<Snapshot> snapshot_;
   std::optional<Transaction> writer_;
   int level_ = SQLITE_LOCK_NONE;
   std::optional<std::chrono::steady_clock::time_point> took_turn_at_;  // on a guess
   std::string journal_;  // serves only savepoints and rollbacks, so it need not outlive the process
-  bool says_wal_ = true;
-  bool query_only_ = false;
 };
 
 }  // namespace wharf::sqlite

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <bit>
 #include <cstring>
+#include <random>
 #include <utility>
 
 namespace wharf::sqlite {
@@ -12,8 +13,6 @@ namespace {
 
 constexpr size_t row_bytes = 4096;
 constexpr Bytes head_key;
-constexpr size_t write_version_at = 18;  // in SQLite's header. The read version follows
-constexpr char wal_version = 2;
 
 static_assert(std::endian::native == std::endian::little);
 
@@ -26,12 +25,18 @@ class RowKey {
   uint32_t big_endian_;
 };
 
+uint32_t stamp_other_than(uint32_t last) {
+  thread_local std::random_device source;
+  return last + std::uniform_int_distribution<uint32_t>(1)(source);
+}
+
 }  // namespace
 
 // A header that says WAL, as one that is copied in may, would have SQLite open a log of its own.
 void StoredFile::Head::set_header(uint64_t offset, Bytes bytes) {
   bytes.copy(&header.at(offset), header.size() - offset);
-  std::replace(&header[write_version_at], &header[write_version_at + 2], wal_version, char{1});
+  std::replace(&header[header::write_version_at], &header[header::write_version_at + 2], header::wal_version,
+               char{1});
 }
 
 void StoredFile::fail_foreign_row() const {
@@ -40,9 +45,7 @@ void StoredFile::fail_foreign_row() const {
 }
 
 void StoredFile::open(Snapshot& view) {
-  before_changes_.reset();
-  if (opened_at_ == view.position()) return;
-  opened_at_.reset();
+  changes_.reset();
   head_ = {};
   table_ = view.find_table(table_name);
   if (const std::optional<Bytes> head = table_ ? view.peek(*table_, head_key) : std::nullopt) {
@@ -53,7 +56,11 @@ void StoredFile::open(Snapshot& view) {
   } else if (table_ && view.scan(*table_).first()) {
     fail_foreign_row();
   }
-  opened_at_ = view.position();
+}
+
+uint64_t StoredFile::size_in_header() const {
+  const uint64_t page_bytes = header::number(head_.header, header::page_size_at, 2);
+  return header::number(head_.header, header::page_count_at) * (page_bytes == 1 ? 65'536 : page_bytes);
 }
 
 // SQLite leaves some pages unwritten, so a row may be absent.
@@ -67,7 +74,14 @@ void StoredFile::read_row(Snapshot& view, uint64_t row, char* out) const {
     const StoredFile& file;
     char* out;
   } sink(*this, out);
-  if (!table_ || !view.get_into(*table_, RowKey(row).bytes(), sink)) std::memset(out, 0, row_bytes);
+  if (changes_) {
+    if (const auto changed = changes_->rows.find(row); changed != changes_->rows.end()) {
+      changed->second.copy(out, row_bytes);
+      return;
+    }
+  }
+  const bool is_cut = changes_ && row >= changes_->first_cut_row;
+  if (is_cut || !table_ || !view.get_into(*table_, RowKey(row).bytes(), sink)) std::memset(out, 0, row_bytes);
 }
 
 void StoredFile::read(Snapshot& view, uint64_t offset, std::span<char> out) const {
@@ -89,26 +103,23 @@ void StoredFile::read(Snapshot& view, uint64_t offset, std::span<char> out) cons
     Bytes(head_.header.data(), head_.header.size()).copy(out.data(), out.size(), offset);
 }
 
-void StoredFile::begin_change(Transaction& writer) {
-  opened_at_.reset();
-  if (!before_changes_) before_changes_ = writer.savepoint();
-  if (!table_) table_ = writer.create_table(table_name);
-}
-
-void StoredFile::write_row(Transaction& writer, uint64_t row, size_t start, Bytes bytes) {
+void StoredFile::write_row(Snapshot& view, uint64_t row, size_t start, Bytes bytes) {
   if (bytes.size() < row_bytes) {
     row_.resize(row_bytes);
-    read_row(writer, row, row_.data());
+    read_row(view, row, row_.data());
     if (row_.compare(start, bytes.size(), bytes) == 0) return;
     bytes = row_.replace(start, bytes.size(), bytes);
   }
-  writer.put(table_.value(), RowKey(row).bytes(), bytes);
+  auto& rows = changes_.value().rows;
+  if (rows.size() * row_bytes > limits::transaction_bytes_max)
+    throw Error(Errc::limit_exceeded, path_ + ": this transaction changes over 2 GiB of pages; split it");
+  rows.insert_or_assign(row, bytes);
 }
 
-void StoredFile::write(Transaction& writer, uint64_t offset, Bytes bytes) {
+void StoredFile::write(Snapshot& view, uint64_t offset, Bytes bytes) {
   if ((offset + bytes.size()) / row_bytes > limits::pages_max)
     throw Error(Errc::limit_exceeded, path_ + ": the file would be larger than a database can be");
-  begin_change(writer);
+  if (!changes_) changes_ = Changes{head_};
   size_t done = 0;
   if (offset < head_.header.size()) {
     head_.set_header(offset, bytes);
@@ -117,32 +128,40 @@ void StoredFile::write(Transaction& writer, uint64_t offset, Bytes bytes) {
   while (done < bytes.size()) {
     const size_t start = (offset + done) % row_bytes;
     const Bytes part = bytes.substr(done, row_bytes - start);
-    write_row(writer, (offset + done) / row_bytes, start, part);
+    write_row(view, (offset + done) / row_bytes, start, part);
     done += part.size();
   }
   head_.size = std::max(head_.size, offset + bytes.size());
 }
 
-void StoredFile::truncate(Transaction& writer, uint64_t size) {
+void StoredFile::truncate(Snapshot& view, uint64_t size) {
   if (size == head_.size) return;
   const uint64_t rows = (size + row_bytes - 1) / row_bytes;
-  write(writer, size, std::string(rows * row_bytes - size, '\0'));
-  writer.erase(table_.value(), Range{std::string(RowKey(rows).bytes())});
+  write(view, size, std::string(rows * row_bytes - size, '\0'));
+  Changes& changes = changes_.value();
+  changes.rows.erase(changes.rows.lower_bound(rows), changes.rows.end());
+  changes.first_cut_row = std::min(changes.first_cut_row, rows);
   if (size == 0) head_.header = {};
   head_.size = size;
 }
 
 void StoredFile::prepare_commit(Transaction& writer) {
-  if (!before_changes_) return;
-  ++head_.version;
-  writer.put(table_.value(), head_key, head_.bytes());
-  before_changes_.reset();
+  if (!changes_) return;
+  Changes changes = *std::exchange(changes_, std::nullopt);
+  if (!table_) table_ = writer.create_table(table_name);
+  if (changes.first_cut_row != UINT64_MAX)
+    writer.erase(*table_, Range{std::string(RowKey(changes.first_cut_row).bytes())});
+  for (auto row = changes.rows.begin(); row != changes.rows.end(); row = changes.rows.erase(row))
+    writer.put(*table_, RowKey(row->first).bytes(), row->second);
+  head_.stamps.pages = stamp_other_than(head_.stamps.pages);
+  if (schema_counter() != header::number(changes.head_before.header, header::schema_counter_at))
+    head_.stamps.schema = stamp_other_than(head_.stamps.schema);
+  writer.put(*table_, head_key, head_.bytes());
 }
 
-void StoredFile::undo(Transaction& writer) {
-  if (!before_changes_) return;
-  writer.rollback_to(*before_changes_);
-  open(writer);
+void StoredFile::undo() {
+  if (changes_) head_ = changes_->head_before;
+  changes_.reset();
 }
 
 void StoredFile::load(BulkLoader loader, uint64_t size,
@@ -153,7 +172,7 @@ void StoredFile::load(BulkLoader loader, uint64_t size,
     read(offset, {rows.data(), count});
     std::ranges::fill(std::span(rows).subspan(count), '\0');
     if (offset == 0) {
-      Head head{.size = size, .version = 1};
+      Head head{.size = size, .stamps = {stamp_other_than(0), stamp_other_than(0)}};
       head.set_header(0, rows);
       std::fill_n(rows.begin(), head.header.size(), '\0');
       loader.append(head_key, head.bytes());

@@ -34,6 +34,14 @@ bool is_sqlite_file(const char* path, sqlite3_file* file) {
   return was_read && start == sqlite_magic;
 }
 
+// SQLite gives a new file at most the mode 644, or that of the file which modeof= names. Wharf keeps an empty file's rights.
+int create_empty(const char* path, sqlite3_file* file, int flags) {
+  const int code = system_vfs->xOpen(system_vfs, path, file, flags, nullptr);
+  if (file->pMethods != nullptr) file->pMethods->xClose(file);
+  file->pMethods = nullptr;
+  return code;
+}
+
 // As the default VFS it meets every database of the program and its libraries, so it leaves SQLite's files to SQLite.
 int open_database(const char* path, sqlite3_file* file, int flags, int* granted) {
   if (is_sqlite_file(path, file)) {
@@ -44,6 +52,9 @@ int open_database(const char* path, sqlite3_file* file, int flags, int* granted)
   if (sqlite3_uri_boolean(path, "nolock", 0) != 0)
     throw Error(Errc::invalid_argument,
                 std::string(path) + ": transactions need SQLite's locks; leave out nolock=1");
+  if ((flags & SQLITE_OPEN_CREATE) != 0 && eaccess(path, F_OK) != 0) {
+    if (const int code = create_empty(path, file, flags); code != SQLITE_OK) return code;
+  }
   const bool is_writable = eaccess(path, W_OK) == 0;
   if (!is_writable && errno != ENOENT)
     flags = (flags & ~(SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE)) | SQLITE_OPEN_READONLY;
@@ -57,8 +68,10 @@ int open(sqlite3_vfs* /*vfs*/, const char* path, sqlite3_file* file, int flags, 
   file->pMethods = nullptr;
   if (path != nullptr && (flags & SQLITE_OPEN_MAIN_DB) != 0)
     return guarded(SQLITE_CANTOPEN, [&] { return open_database(path, file, flags, granted); });
-  if (path != nullptr && (flags & SQLITE_OPEN_MAIN_JOURNAL) != 0 &&
-      try_open_journal(sqlite3_database_file_object(path), file)) {
+  if (path != nullptr && (flags & (SQLITE_OPEN_MAIN_JOURNAL | SQLITE_OPEN_WAL)) != 0 &&
+      is_on_wharf(sqlite3_database_file_object(path))) {
+    if ((flags & SQLITE_OPEN_WAL) != 0) return SQLITE_CANTOPEN;  // commits there would not be in the database
+    open_journal(sqlite3_database_file_object(path), file);
     if (granted != nullptr) *granted = flags;
     return SQLITE_OK;
   }

@@ -79,6 +79,40 @@ TEST_F(Sql, HabitualPragmasAreAnsweredAndLockNobodyOut) {
   EXPECT_EQ(sql.number("select sum(n) from t"), 2000);
 }
 
+TEST_F(Sql, SavepointsWorkWithTheJournalOff) {
+  SqlConnection sql = connect();
+  EXPECT_EQ(sql.text("pragma journal_mode = off"), "off");
+  sql.run("begin; update t set n = 1; savepoint s; update t set n = 9; rollback to s; commit");
+  EXPECT_EQ(sum(), 1000);
+}
+
+TEST_F(Sql, SecureDeleteClaimsNothingAndLeavesNothingAfterACompaction) {
+  EXPECT_EQ(connect().text("pragma secure_delete = on"), "0");
+  connect().run(
+      "pragma secure_delete = off; update t set n = 'SECRET'; pragma secure_delete = on; delete from t");
+  Database database = Database::open(dir_.file());
+  compact(database);
+  database.close();
+  std::ostringstream bytes;
+  bytes << std::ifstream(dir_.file()).rdbuf();
+  EXPECT_EQ(bytes.str().find("SECRET"), std::string::npos);
+}
+
+// That is over 2 GiB in all.
+TEST_F(Sql, APageThatIsWrittenManyTimesCountsOnce) {
+  const SqlConnection sql = connect();
+  sql.run("begin immediate");
+  sqlite3_file* file = nullptr;
+  sqlite3_file_control(sql.get(), "main", SQLITE_FCNTL_FILE_POINTER, static_cast<void*>(&file));
+  constexpr int size = 1 << 16;
+  std::string pages(size, '\0');
+  ASSERT_EQ(file->pMethods->xRead(file, pages.data(), size, size), SQLITE_OK);
+  for (int count = 0; count < 33'000; ++count)
+    ASSERT_EQ(file->pMethods->xWrite(file, pages.data(), size, size), SQLITE_OK);
+  sql.run("update t set n = 1; commit");
+  EXPECT_EQ(sum(), 1000);
+}
+
 TEST_F(Sql, TheBackupInterfaceCopiesAFileInWalModeInAndOut) {
   const auto copy = [](const SqlConnection& from, const SqlConnection& to) {
     sqlite3_backup* const backup = sqlite3_backup_init(to.get(), "main", from.get(), "main");

@@ -56,11 +56,11 @@ class DumpOutput {
 
 // LMDB's pages may be half empty, and the map takes no space until it is used. The file's size says little about
 // the keys, since Wharf stores what they share only once.
-uint64_t map_bytes_for(const Stats& stats, Snapshot& snapshot, const std::vector<std::string>& names) {
+uint64_t map_bytes_for(const Stats& stats, Snapshot& snapshot, const std::vector<DumpPart>& parts) {
   constexpr uint64_t unit = 64 << 20;
   uint64_t bytes = 8 * (stats.main_file_bytes + stats.backlog_bytes);
-  for (const std::string& name : names) {
-    const std::optional<Table> table = snapshot.find_table(name);
+  for (const DumpPart& part : parts) {
+    const std::optional<Table> table = snapshot.find_table(part.table);
     if (!table) continue;
     try {
       Cursor cursor = snapshot.scan(*table);
@@ -75,10 +75,18 @@ uint64_t map_bytes_for(const Stats& stats, Snapshot& snapshot, const std::vector
   return (bytes / unit + 1) * unit;
 }
 
-void dump_as_stored(Snapshot& snapshot, Table table, const std::string& name, RowSink& sink) {
-  sink.begin_table(name, 0);
+void dump_as_stored(Snapshot& snapshot, Table table, const DumpPart& part, RowSink& sink) {
+  sink.begin_table(part.table, 0);
   for (const auto [key, value] : snapshot.scan(table)) sink.row(key, value);
   sink.end_table();
+}
+
+std::vector<DumpPart> parts_to_dump(Snapshot& snapshot, const Arguments& given) {
+  if (given.table) return parts_of(snapshot, *given.table);
+  std::vector<DumpPart> parts;
+  for (const std::string& name : given.as_stored ? snapshot.table_names() : names_to_dump(snapshot))
+    parts.push_back({name});
+  return parts;
 }
 
 Exit dump(const Program& program, const Arguments& given) {
@@ -93,16 +101,15 @@ Exit dump(const Program& program, const Arguments& given) {
     output.write(text);
     if (shows_progress) tally.add(text.size());
   };
-  std::vector<std::string> names = given.as_stored ? snapshot.table_names() : names_to_dump(snapshot);
-  if (given.table) names = {*given.table};
+  const std::vector<DumpPart> parts = parts_to_dump(snapshot, given);
   const std::unique_ptr<DumpWriter> writer =
       given.format == "jsonl"
           ? json_lines_writer(write)
-          : lmdb_text_writer(write, map_bytes_for(database.stats(), snapshot, names), names.size());
+          : lmdb_text_writer(write, map_bytes_for(database.stats(), snapshot, parts), parts.size());
   try {
-    for (const std::string& name : names) {
-      const Table table = existing_table(program, snapshot, name);
-      (given.as_stored ? dump_as_stored : dump_table)(snapshot, table, name, *writer);
+    for (const DumpPart& part : parts) {
+      const Table table = existing_table(program, snapshot, part.table);
+      (given.as_stored ? dump_as_stored : dump_table)(snapshot, table, part, *writer);
     }
   } catch (const Error&) {
     output.flush();  // the rows up to the damage

@@ -4,7 +4,7 @@
 
 #include "common/lmdb_layout.h"
 #include "formats/bytes.h"
-#include "records/catalogue.h"
+#include "sqlite/stored_file.h"
 
 namespace wharf::cli {
 namespace {
@@ -32,10 +32,11 @@ std::vector<std::string> names_to_dump(Snapshot& snapshot) {
   return names;
 }
 
-void dump_table(Snapshot& snapshot, Table table, const std::string& name, RowSink& sink) {
+void dump_table(Snapshot& snapshot, Table table, const DumpPart& part, RowSink& sink) {
+  const std::string& name = part.table;
   const unsigned order = lmdb::read_order(snapshot, name);
   sink.begin_table(name, order);
-  for (const auto [stored, value] : snapshot.scan(table)) {
+  for (const auto [stored, value] : snapshot.scan(table, part.range)) {
     const StoredKey key(stored, order != 0);
     if (!name.empty() || !lmdb::is_listing(snapshot, key, value)) sink.row(key, value);
   }
@@ -45,11 +46,6 @@ void dump_table(Snapshot& snapshot, Table table, const std::string& name, RowSin
 void create_shared_tables(Database& database, const std::filesystem::path& path) {
   if (Snapshot snapshot = database.snapshot(); !is_for_drop_in(snapshot, path)) return;
   for (const Bytes name : {notes_table_name, Bytes()}) database.table(name);
-}
-
-bool has_records_called(Snapshot& snapshot, std::string_view name) {
-  const std::optional<Table> catalogue = snapshot.find_table(records::catalogue_name);
-  return catalogue && snapshot.peek(*catalogue, name);
 }
 
 void LoadedTables::admit(Snapshot& before, const std::string& name, unsigned order) {
@@ -65,18 +61,14 @@ void LoadedTables::admit(Snapshot& before, const std::string& name, unsigned ord
   const unsigned noted = as_stored ? 0 : lmdb::read_order(before, name);
   const std::optional<Table> table = before.find_table(name);
   if (table && (noted != 0 || (order != 0 && before.scan(*table).first()))) check(noted);
-  if (table && name.starts_with(records::catalogue_name)) {
-    const std::string owner = name.substr(records::catalogue_name.size());
-    if (has_records_called(before, owner) && before.scan(*table).first()) {
-      reject(fmt::format(
-          R"(the records "{}" exist already, and a load cannot merge their indexes; drop them first, or use a new database)",
-          escaped(owner)));
-    }
-  }
+  if (table && name == sqlite::table_name && before.scan(*table).first())
+    reject("the database holds a SQL database already, and a load would mix their pages; use a new database");
+  records_.admit(before, name);
   orders_.emplace(name, Order{order, order == noted});
 }
 
 void LoadedTables::note_row(const std::string& table, Bytes key, Bytes value) {
+  records_.note_row(table, key, value);
   if (table.empty() && lmdb::is_database_record(key, value) && mentioned_.size() < limits::tables_max) {
     mentioned_.emplace(key);
   }

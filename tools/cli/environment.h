@@ -4,18 +4,17 @@
 #include <map>
 #include <set>
 
+#include "dumped_records.h"
 #include "formats/dump.h"
 
 namespace wharf::cli {
 
 std::vector<std::string> names_to_dump(Snapshot& snapshot);
-void dump_table(Snapshot& snapshot, Table table, const std::string& name, RowSink& sink);
+void dump_table(Snapshot& snapshot, Table table, const DumpPart& part, RowSink& sink);
 
 // Those that every load for the drop-in writes to. A long transaction that created them itself would conflict
 // with whoever did so meanwhile.
 void create_shared_tables(Database& database, const std::filesystem::path& path);
-
-bool has_records_called(Snapshot& snapshot, std::string_view name);
 
 // The tables that one load fills.
 class LoadedTables {
@@ -23,6 +22,8 @@ class LoadedTables {
   // Refuses a table whose keys are in another order already. `before` must not hold the new rows yet.
   void admit(Snapshot& before, const std::string& name, unsigned order);
   void note_row(const std::string& table, Bytes key, Bytes value);
+
+  void check_records() const { records_.check(); }
 
   // To be committed with the rows, or before them.
   void save_orders(Transaction& transaction) const;
@@ -41,6 +42,7 @@ class LoadedTables {
 
   std::map<std::string, Order> orders_;
   std::set<std::string> mentioned_;
+  LoadedRecords records_;
 };
 
 }  // namespace wharf::cli

@@ -61,6 +61,7 @@ class Loader : public RowSink {
                       escaped(name)));
   }
 
+  void check_records() const { tables_.check_records(); }
   virtual void commit() = 0;
 
   std::string summary() const {
@@ -235,6 +236,7 @@ Exit load(const Program& program, const Arguments& given) {
     };
     const Coverage coverage = read_dump(read, given.reading, *loader);
     check_nothing_is_left_out(coverage, loader->missing(), given);
+    loader->check_records();
     if (given.reading.table) loader->refuse_name_of_records(*given.reading.table);
   } catch (const Error& error) {
     throw Error(error.code(), fmt::format("{}. Nothing was loaded", error.what()));
@@ -274,7 +276,10 @@ void add_load_command(Program& program) {
   command.add_option("-f,--format", "By default the input shows it, unless it is the output of `wharf scan`")
       ->type_name("TEXT")
       ->check(CLI::IsMember(formats))
-      ->each([&reading, formats](const std::string& name) { reading.format = formats.at(name); });
+      ->each([&reading, formats](const std::string& name) {
+        reading.format = formats.at(name);
+        if (name == "tsv" && !reading.delimiter) reading.delimiter = '\t';
+      });
   command.add_option("--delimiter", "What separates columns; by default the header shows it")
       ->type_name("CHARACTER")
       ->each([&reading](const std::string& text) {

@@ -176,6 +176,14 @@ struct Candidate {
             sqlite3_value_type(known) != SQLITE_TEXT);
   }
 
+  bool may_be_offered_wrongly(sqlite3_index_info& info, int at) const {
+    const SqlSource& source = *table->source;
+    if (may_equate_text_and_number(info, at)) return source.may_have_row_in || source.may_have_collation;
+    sqlite3_value* known = nullptr;
+    return source.may_have_row_in && info.aConstraint[at].op == SQLITE_INDEX_CONSTRAINT_EQ &&
+           sqlite3_vtab_rhs_value(&info, at, &known) != SQLITE_OK;
+  }
+
   bool take(sqlite3_index_info& info, size_t column, int one, int other) {
     for (int at = 0; at < info.nConstraint; ++at) {
       const auto& offered = info.aConstraint[at];
@@ -184,7 +192,7 @@ struct Candidate {
           sqlite3_stricmp(sqlite3_vtab_collation(&info, at), "binary") != 0 ||
           std::ranges::count(used, at) > 0)
         continue;
-      if (table->source->may_have_row_in && may_equate_text_and_number(info, at)) continue;
+      if (may_be_offered_wrongly(info, at)) continue;
       const auto is_same = [&](const Condition& taken) { return taken.column == column; };
       if (one == SQLITE_INDEX_CONSTRAINT_EQ && std::ranges::any_of(plan.conditions, is_same)) return false;
       plan.conditions.push_back({column, offered.op});
@@ -361,15 +369,18 @@ bool may_have_row_in(std::string_view sql) {
 // Only SQLite knows where a statement ends, so one that needs the careful plans is prepared twice.
 int prepare_statement(sqlite3* connection, SqlSource& source, const char*& sql, Statement& statement) {
   const char* const start = sql;
-  const auto prepare = [&](bool is_careful) {
-    source.may_have_row_in = is_careful;
+  const auto prepare = [&] {
     sqlite3_stmt* prepared = nullptr;
     const int status = sqlite3_prepare_v2(connection, start, -1, &prepared, &sql);
     statement.reset(prepared);
     return status;
   };
-  const int status = prepare(false);
-  return status == SQLITE_OK && may_have_row_in({start, sql}) ? prepare(true) : status;
+  source.may_have_row_in = source.may_have_collation = false;
+  if (const int status = prepare(); status != SQLITE_OK) return status;
+  const std::string text(start, sql);
+  source.may_have_row_in = may_have_row_in(text);
+  source.may_have_collation = sqlite3_strlike("%collate%", text.c_str(), 0) == 0;
+  return source.may_have_row_in || source.may_have_collation ? prepare() : SQLITE_OK;
 }
 
 void add_sql_tables(sqlite3* connection, SqlSource& source) {

@@ -14,7 +14,10 @@ struct SqlSource {
   Snapshot snapshot;
   std::exception_ptr failure;  // why a statement was stopped, since no exception may pass through SQLite
   // SQLite passes the values of "(a, b) in (...)" as it does a join's, but then compares text with a number as text.
+  // It also loses the unmatched rows of a RIGHT or FULL JOIN.
   bool may_have_row_in = false;
+  // SQLite offers "s = 'a' or s = 'b' collate nocase" as an IN with no collation.
+  bool may_have_collation = false;
 };
 
 // Gives each table of records its columns, and each plain table the columns `key` and `value`.

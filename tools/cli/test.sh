@@ -430,6 +430,27 @@ test_renames() {
   prints intruder wharf scan db second --keys
 }
 
+test_misreads() {
+  wharf load data.mdb <<<'{"table":"ships","key":"Aurora","value":"old"}'
+  wharf dump data.mdb >old
+  exits 2 'renames a dump of one table' wharf load data.mdb old --table ships_old
+  wharf put db sqlite.pages k v
+  exits 2 'holds a SQL database already' wharf load db < <(wharf dump db)
+
+  printf 'name,port\nAurora,Haiphong' | wharf load db -t held --key name --value port --encoding windows-1258
+  prints Haiphong wharf get db held Aurora
+  printf 'sep=;\n\xef\xbb\xbfid;name\n7;Aurora\n' | wharf load db -t marked --key name
+  prints '{"id":"7","name":"Aurora"}' wharf get db marked Aurora
+  printf 'name\nMeier, Hans\n' | wharf load db -t tabs --key name --format tsv
+  prints 'Meier, Hans' wharf scan db tabs --keys
+  exits 2 'line 2: it has no line end' wharf load db -t t --format scan < <(printf 'a\t12\nb\t1')
+  local input
+  for input in 'name,port\nAurora,Kiel\nPort,Name\nKiel,Borealis' 'Ships by port, name, size\n\nname,port,tons\nA,Kiel,9' \
+    'Name,Ship list\nDate,2026\nname,port\nAurora,Kiel'; do
+    exits 2 'line 3: ' wharf load db -t t --key name < <(printf '%b\n' "$input")
+  done
+}
+
 test_other_files() {
   wharf put source t k v
   wharf backup source backup

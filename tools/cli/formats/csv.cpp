@@ -15,7 +15,11 @@ namespace {
 
 using Fields = std::vector<std::string>;
 
-constexpr const char* usual_delimiters = ",\t;|";
+constexpr int title_lines_max = 10;
+
+std::string delimiters_for(std::optional<char> given) {
+  return given ? std::string(1, *given) : ",\t;|";
+}
 
 // Splits the lines of one row. As in a spreadsheet, a quote is special only at the start of a field.
 class Splitter {
@@ -122,6 +126,7 @@ std::optional<Header> read_possible_header(Lines& lines, std::string delimiters,
   const uint64_t first_line = lines.number();
   for (;;) {
     text += lines.text();
+    if (text.starts_with(byte_order_mark)) text.erase(0, byte_order_mark.size());
     if (std::optional<Header> header = as_header(text, delimiters, key)) return header;
     std::erase_if(delimiters, [&](char delimiter) { return !ends_in_quotes(text, delimiter); });
     if (delimiters.empty()) return std::nullopt;
@@ -133,9 +138,8 @@ std::optional<Header> read_possible_header(Lines& lines, std::string delimiters,
 }
 
 Header read_header(Lines& lines, const std::string& key, std::optional<char> delimiter) {
-  constexpr int title_lines_max = 10;
   constexpr size_t quoted_bytes_max = 200;
-  const std::string delimiters = delimiter ? std::string(1, *delimiter) : usual_delimiters;
+  const std::string delimiters = delimiters_for(delimiter);
   const std::string first(lines.text().substr(0, quoted_bytes_max));
   std::vector<std::string> titles;
   do {
@@ -162,6 +166,42 @@ Header read_header(Lines& lines, const std::string& key, std::optional<char> del
   } while (titles.size() <= title_lines_max && lines.advance() && lines.skip_blanks());
   reject(fmt::format(R"(no line up to here is a header with the column "{}"; the first is "{}")",
                      escaped(key), escaped(first)));
+}
+
+// The names without their order or case, in which the headers of joined files may differ.
+Fields as_set(Fields names) {
+  for (std::string& name : names) {
+    name = trimmed(name);
+    std::ranges::transform(name, name.begin(), [](unsigned char letter) { return std::tolower(letter); });
+  }
+  std::erase(names, "");
+  std::ranges::sort(names);
+  names.erase(std::unique(names.begin(), names.end()), names.end());
+  return names;
+}
+
+// A joined file may also have renamed, lost or gained a column. So the key's name and one more are enough.
+bool is_another_header(const Fields& row, const Header& header, size_t key) {
+  const auto names_key = [&](const std::string& field) {
+    const std::string_view name = trimmed(field);
+    return name.size() == header.names[key].size() &&
+           strncasecmp(name.data(), header.names[key].c_str(), name.size()) == 0;
+  };
+  if (std::ranges::none_of(row, names_key)) return false;
+  const Fields names = as_set(header.names);
+  if (names.size() < 2) return std::ranges::equal(row, header.names, {}, trimmed);
+  Fields shared;
+  std::ranges::set_intersection(as_set(row), names, std::back_inserter(shared));
+  return shared.size() >= 2;
+}
+
+// A title can have the key's name among its words. The real header then follows within a few lines, and has that name too,
+// where a row would hardly have it: after a gap, as its key, or in the very next line.
+bool shows_header_was_title(std::string_view line, const Header& header, const ReadOptions& options,
+                            bool starts_block) {
+  const std::string& key = options.key.value();
+  const std::optional<Header> later = as_header(line, delimiters_for(options.delimiter), key);
+  return later && (starts_block || later->column(key) == header.column(key));
 }
 
 // Spreadsheets leave empty columns with no name, and some exports end each row with a delimiter.
@@ -193,15 +233,21 @@ void read_csv(Lines& lines, const ReadOptions& options, RowSink& sink) {
   const size_t key = header.column(*options.key);
   const size_t value = header.column(options.value.value_or(*options.key));
   sink.begin_table(options.table.value_or(""), 0);
-  bool may_be_title = header.names.size() == 1 && !options.delimiter;
-  while (lines.advance() && lines.skip_blanks()) {
-    if (std::exchange(may_be_title, false) && as_header(lines.text(), usual_delimiters, *options.key))
-      reject(
-          "this looks like the header, but so does the line before it; remove that one, or use --delimiter");
+  bool starts_block = true;
+  for (uint64_t count = 0, last_line = lines.number(); lines.advance() && lines.skip_blanks(); ++count) {
+    starts_block |= lines.number() != last_line + 1;
+    const bool follows_title =
+        count < title_lines_max && shows_header_was_title(lines.text(), header, options, starts_block);
     const Fields row = read_row(lines, Splitter(header.delimiter, header.is_spaced));
-    if (std::ranges::all_of(row, &std::string::empty)) continue;
-    if (std::ranges::equal(row, header.names, {}, trimmed))
+    last_line = lines.number();
+    starts_block = std::ranges::all_of(row, &std::string::empty);
+    if (starts_block) continue;
+    if (is_another_header(row, header, key))
       reject("the header appears again; remove it, or load each file by itself");
+    if (follows_title)
+      reject(
+          "this looks like the header, but so does a line before it; remove that one, or move this row to "
+          "the end");
     check_shape(row, header);
     if (row[key].empty())
       reject(fmt::format("the row has nothing under \"{}\", its key", escaped(*options.key)));
@@ -218,6 +264,8 @@ void read_scan(Lines& lines, const ReadOptions& options, RowSink& sink) {
     if (tab != std::string_view::npos) lines.read_rest();
     if (tab == std::string_view::npos || tab != lines.text().rfind('\t'))
       reject("expected a key, a tab and a value");
+    if (lines.ending().empty())
+      reject("it has no line end, so the input was cut short; if the row is whole, end the line");
     const std::optional<std::string> key = unescaped(lines.text().substr(0, tab));
     const std::optional<std::string> value = unescaped(lines.text().substr(tab + 1));
     if (!key || !value) reject("a backslash is followed by neither another nor two hex digits");

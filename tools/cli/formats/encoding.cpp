@@ -47,8 +47,10 @@ size_t Utf8Input::read(std::span<char> into) {
     unread_.erase(0, unread_.size() - left);
     if (room < into.size()) return into.size() - room;
     if (!is_invalid && fill()) continue;
-    if (unread_.empty()) return 0;
-    reject(fmt::format("what follows is not {}; give the right --encoding", encoding_));
+    if (!unread_.empty()) reject(fmt::format("what follows is not {}; give the right --encoding", encoding_));
+    // Some encodings hold a letter back, in case a combining mark follows.
+    iconv(converter_.get(), nullptr, nullptr, &to, &room);
+    return into.size() - room;
   }
 }
 

@@ -179,7 +179,8 @@ Coverage read_lmdb_text(Lines& lines, const ReadOptions& options, RowSink& sink)
   do {
     const Section section = read_header(lines, options);
     if (!section.named_by_lmdb) coverage = Coverage::whole;
-    sink.begin_table(table_for(section.table), section.order);
+    // The unnamed section is a table like any other, or --table would let the rest keep their names.
+    sink.begin_table(table_for(section.table.value_or("")), section.order);
     read_rows(lines, section, sink);
     sink.end_table();
     awaits_table = section.is_followed;

@@ -1,0 +1,35 @@
+// Keeps one connection from trusting pages, or a schema, that it cached in another history.
+//
+// SQLite keeps its pages while a counter in the file's header stays the same, and its schema while another does. After a
+// failover has undone commits, or the table was loaded anew, other commits count up to the same numbers. So this compares
+// the file's stamps, which are random, and changes what SQLite is shown of its counters.
+#pragma once
+
+#include "sqlite/stored_file.h"
+
+namespace wharf::sqlite {
+
+class Caches {
+ public:
+  void note_lock(const StoredFile& file);
+  // Alters what SQLite has read under its lock.
+  void show(const StoredFile& file, uint64_t offset, std::span<char> read);
+  // What to store for a write. It lasts until the next call.
+  Bytes to_store(uint64_t offset, Bytes written);
+  void note_commit(const StoredFile& file);
+  void distrust_pages() { pages_.reset(); }
+
+ private:
+  struct Schema {
+    uint32_t stamp;
+    uint32_t shown_counter;
+  };
+  void note_schema(const StoredFile& file);
+
+  std::optional<StoredFile::Version> pages_ = StoredFile::Version{};
+  std::optional<Schema> schema_;
+  uint32_t schema_lead_ = 0;  // of the counter that SQLite is shown over the one that is stored
+  std::string first_page_;
+};
+
+}  // namespace wharf::sqlite

@@ -1,0 +1,24 @@
+// Keeps a SQLite program without our extension from writing to a main file. It refuses a file whose header is not its own,
+// but it does not look at the header before it applies an old log, or once it has locked an empty file.
+#pragma once
+
+#include "platform/file.h"
+
+namespace wharf {
+
+// Holds SQLite's own locks on a file that is becoming a database. Errc::busy if SQLite is in a transaction on it.
+class SqliteLockout {
+ public:
+  explicit SqliteLockout(const platform::File& main);
+  SqliteLockout(const SqliteLockout&) = delete;
+  SqliteLockout& operator=(const SqliteLockout&) = delete;
+  ~SqliteLockout();
+
+ private:
+  const platform::File& main_;
+};
+
+// Renames a "-wal" or "-journal" that SQLite left from an earlier file of this name. It may hold that file's last commits.
+void set_sqlite_logs_aside(const platform::File& main);
+
+}  // namespace wharf

@@ -1,0 +1,78 @@
+"""The command moves records whole, and answers queries on them as SQLite does."""
+
+import os
+import sqlite3
+import subprocess
+import tempfile
+import unittest
+
+import wharf
+
+COMMAND = os.environ["WHARF_COMMAND"]
+SHIPS = "id integer primary key, name text unique, port text, index(port)"
+
+
+class DumpedRecords(unittest.TestCase):
+    def setUp(self) -> None:
+        self.folder = self.enterContext(tempfile.TemporaryDirectory())
+        self.old = self.enterContext(wharf.open(f"{self.folder}/old"))
+        self.new = self.enterContext(wharf.open(f"{self.folder}/new"))
+        self.ships = wharf.Records(self.old, "ships", SHIPS)
+        self.old.update(lambda txn: self.ships.insert(txn, id=1, name="Aurora", port="Kiel"))
+
+    def run_command(self, *words: str, given: str = "", status: int = 0) -> str:
+        done = subprocess.run(
+            [COMMAND, *words], cwd=self.folder, input=given, capture_output=True, text=True, check=False
+        )
+        self.assertEqual(done.returncode, status, done.stderr)
+        return done.stderr if status else done.stdout
+
+    def test_one_table_comes_with_its_definition_and_indexes(self) -> None:
+        ships = wharf.Records(self.new, "ships", SHIPS)
+        wharf.Records(self.old, "users", "id integer primary key")
+        self.run_command("load", "new", given=self.run_command("dump", "old", "--table", "records/ships"))
+        self.assertEqual(len(list(ships.find(self.new.snapshot(), {"port": "Kiel"}))), 1)
+        self.assertNotIn("users", self.run_command("tables", "new"))
+
+    def test_a_dump_that_lacks_any_part_is_refused(self) -> None:
+        wharf.Records(self.new, "ships", SHIPS)
+        lines = [line.strip() for line in self.run_command("dump", "old", "-f", "jsonl").splitlines()]
+        self.assertEqual(len(lines), 4)
+        for lacking in lines:
+            part = "\n".join(line for line in lines if line != lacking)
+            self.assertIn("a part of the records", self.run_command("load", "new", given=part, status=2))
+
+    def test_a_load_changes_no_definition(self) -> None:
+        wharf.Records(self.new, "ships", SHIPS + ", flag text")
+        said = self.run_command("load", "new", given=self.run_command("dump", "old"), status=2)
+        self.assertIn("another definition", said)
+
+    def test_a_running_program_finds_records_that_were_dropped_and_loaded(self) -> None:
+        dump = self.run_command("dump", "old")
+        self.old.update(self.ships.drop)
+        self.run_command("load", "old", given=dump)
+        self.assertEqual(len(list(self.ships.find(self.old.snapshot()))), 1)
+
+    def test_queries_that_sqlite_plans_wrongly_for_virtual_tables(self) -> None:
+        real = sqlite3.connect(":memory:")
+        self.addCleanup(real.close)
+        rows = [{"id": 10, "n": 1, "s": "A"}, {"id": 20, "n": 2, "s": "5"}]
+        for name in "abc":
+            records = wharf.Records(self.new, name, "id integer primary key, n integer, s text, index(s)")
+            real.execute(f"create table {name}(id integer, n integer, s text)")
+            real.executemany(f"insert into {name} values(:id, :n, :s)", rows)
+            with self.new.begin() as txn:
+                for row in rows:
+                    records.insert(txn, **row)
+        for query in (
+            "select count(*) from a full join b on b.id = a.n where (b.n, b.id) in (select n, id from c)",
+            "select count(*) from a where s = 5 or s = 'a' collate nocase",
+            "select count(*) from a where s = '5' or s = 'a' collate nocase",
+        ):
+            with self.subTest(query):
+                answer = self.run_command("sql", "new", "--no-header", query)
+                self.assertEqual((int(answer),), real.execute(query).fetchone())
+
+
+if __name__ == "__main__":
+    unittest.main()

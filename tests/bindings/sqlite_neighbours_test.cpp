@@ -1,0 +1,74 @@
+// Databases on Wharf beside SQLite's own files, and beside programs that lack the extension.
+#include <sys/stat.h>
+
+#include "bindings/sqlite_fixture.h"
+#include "wharf/wharf.h"
+
+namespace wharf::test {
+namespace {
+
+namespace fs = std::filesystem;
+using Neighbours = Sql;
+
+TEST_F(Neighbours, AnOldLogOrJournalOfSqlitesIsSetAside) {
+  for (const std::string ending : {"-wal", "-journal"}) {
+    const std::string old = dir_.file("old" + ending + ".db");
+    const SqlConnection plain(old, "unix");
+    if (ending == "-wal") plain.run("pragma journal_mode = wal");
+    plain.run("pragma cache_size = 5; create table u(n); begin; insert into u values(zeroblob(99000))");
+    fs::copy_file(old + ending, dir_.file() + ending);
+    Database::open(dir_.file()).close();
+    EXPECT_EQ(code_of(SqlConnection(dir_.file(), "unix"), "select * from u"), SQLITE_NOTADB);
+    EXPECT_EQ(connect().number("select count(*) from t"), 1000);
+    EXPECT_EQ(fs::file_size(dir_.file() + ending + "-of-sqlite-1"), fs::file_size(old + ending));
+  }
+}
+
+TEST_F(Neighbours, AnEmptyFileThatSqliteHasLockedStaysSqlites) {
+  const SqlConnection plain(dir_.file("new"), "unix");
+  plain.run("begin; create table u(n)");
+  EXPECT_THROW(SqlConnection(dir_.file("new")), SqlError);
+  EXPECT_EQ(fs::file_size(dir_.file("new")), 0);
+}
+
+TEST_F(Neighbours, ASqliteFileThatTakesTheNameKeepsItsCommits) {
+  const SqlConnection old = connect();
+  SqlConnection(dir_.file("export"), "unix").run("create table t(n)");
+  fs::rename(dir_.file("export"), dir_.file());
+  sqlite3_vfs_register(sqlite3_vfs_find("wharf"), 1);
+  EXPECT_EQ(code_of(connect(), "insert into t values(1)"), SQLITE_OK);
+  sqlite3_vfs_register(sqlite3_vfs_find("unix"), 1);
+  EXPECT_EQ(code_of(old, "update t set n = 2"), SQLITE_READONLY_DBMOVED);
+  EXPECT_EQ(SqlConnection(dir_.file(), "unix").text("select n from t"), "1");
+}
+
+TEST_F(Neighbours, AnAttachedFileNeverHasExclusiveLockingOrALogOfSqlites) {
+  const std::string attach = "attach 'file:" + dir_.file() + "?vfs=wharf' as ours";
+  SqlConnection sql(":memory:", "unix");
+  sql.run(attach + "; pragma locking_mode = exclusive; pragma journal_mode = wal; update t set n = 1");
+  EXPECT_EQ(sum(), 1000);
+  connect(0).run("update t set n = 2");
+  EXPECT_EQ(sql.number("select sum(n) from t"), 2000);
+  EXPECT_NE(code_of(sql, "detach ours;" + attach), SQLITE_OK);
+}
+
+TEST_F(Neighbours, AWaitForAnAttachedFileEnds) {
+  const SqlConnection sql(":memory:", "unix", 20);
+  sql.run("attach 'file:" + dir_.file() + "?vfs=wharf' as ours");
+  const SqlConnection holder = connect();
+  holder.run("begin immediate");
+  EXPECT_EQ(code_of(sql, "update t set n = 1"), SQLITE_BUSY);
+}
+
+TEST_F(Neighbours, ANewDatabaseHasTheModeThatSqliteGives) {
+  const mode_t before = umask(0);
+  fs::permissions(dir_.file(), fs::perms(0600));
+  const SqlConnection usual(dir_.file("usual"));
+  const SqlConnection like("file:" + dir_.file("like") + "?modeof=" + dir_.file());
+  umask(before);
+  EXPECT_EQ(fs::status(dir_.file("usual")).permissions(), fs::perms(0644));
+  EXPECT_EQ(fs::status(dir_.file("like")).permissions(), fs::perms(0600));
+}
+
+}  // namespace
+}  // namespace wharf::test
