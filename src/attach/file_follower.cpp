@@ -311,12 +311,14 @@ void FileFollower::take_in_marked_root(const FileHeader& header) {
   state_.take_in_root(root);
 }
 
-// A restore gives the name to another file, whose writers this handle would never see.
+// A restore gives the name to another file, whose writers this handle would never see. A file that is mounted alone
+// keeps its name there even then.
 FileHeader FileFollower::read_header() const {
   const File& main = files_.main();
   const std::optional<FileHeader> header = read_file_header(main);
   if (!header || header->identity.database_id != log_.region().header().database_id ||
-      (!main.has_its_name() && File::open_found(main.path(), platform::Access::read)))
+      ((!main.has_its_name() || main.status().links == 0) &&
+       File::open_found(main.path(), platform::Access::read)))
     fail_replaced(files_.path());
   return *header;
 }

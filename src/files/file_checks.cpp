@@ -11,10 +11,10 @@ constexpr uint64_t busy_streak = 64;  // commits in a row
 
 }  // namespace
 
-// A flush by one who cannot change the log's rights would find out too late, with the rows written.
+// A flush by one who cannot change the log's rights would find out too late, with the rows written. Root is no
+// exception, since in a container it may have no power over another user's file.
 FileChecks::FileChecks(const Region& region, const FileSet& files) : region_(region), files_(files) {
-  if (const uint32_t user = platform::own_user(); user != 0 && user != files_.side().log().status().owner)
-    region_->marks.has_guest.store(1);
+  if (platform::own_user() != files_.side().log().status().owner) region_->marks.has_guest.store(1);
 }
 
 bool FileChecks::is_busy() {

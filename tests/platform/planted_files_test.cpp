@@ -125,6 +125,40 @@ class Planted : public testing::Test {
   std::string path_ = dir_.file("db"), log_ = path_ + "-commits";
 };
 
+TEST_F(Planted, AListThatCannotBeReadLeavesTheLogToItsOwner) {
+  if (!list_too(path_, 0, {ACL_USER, 4, eve})) GTEST_SKIP() << "there are no access lists here";
+  as(alice, [&] {
+    ASSERT_TRUE(filter_calls({SYS_fgetxattr}, SECCOMP_RET_ERRNO | EPERM));
+    const Database database = open();
+    commit(database);
+    EXPECT_EQ(fs::status(log_).permissions() & fs::perms{0077}, fs::perms::none);
+  });
+}
+
+TEST_F(Planted, ALogWithASecondLinkIsStillNarrowed) {
+  const Database database = open();
+  fs::create_hard_link(log_, dir_.file("second"));
+  give(path_, alice, team, 0600);
+  commit(database);
+  EXPECT_EQ(fs::status(log_).permissions() & fs::perms{0077}, fs::perms::none);
+}
+
+TEST_F(Planted, AReaderOfALoneMountNoticesThatTheFileWasReplaced) {
+  if (!may_mount()) GTEST_SKIP() << "mounts are not permitted here";
+  const std::string alone = dir_.file("alone");
+  write_file(alone, "");
+  fs::copy_file(path_, dir_.file("successor"));
+  EXPECT_TRUE(
+      Child([&] {
+        enter_private_mounts();
+        ASSERT_EQ(mount(path_.c_str(), alone.c_str(), nullptr, MS_BIND, nullptr), 0);
+        ASSERT_EQ(mount(nullptr, alone.c_str(), nullptr, MS_BIND | MS_REMOUNT | MS_RDONLY, nullptr), 0);
+        Database reader = Database::open(alone, {.read_only = true});
+        fs::rename(dir_.file("successor"), path_);
+        EXPECT_THAT([&] { std::ignore = reader.snapshot(); }, FailsWith(Errc::incompatible, "replaced"));
+      }).succeeds());
+}
+
 TEST_F(Planted, AReadersFileIsNotTakenForTheLog) {
   const File log = plant_log(eve, eve, 0666);
   expect_passed_over(log);

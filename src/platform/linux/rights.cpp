@@ -38,6 +38,7 @@ constexpr Who the_owner{ACL_USER_OBJ, no_id}, the_group{ACL_GROUP_OBJ, no_id}, o
 struct Rights {
   uint32_t uid, gid, mode, links;
   AccessList list;
+  bool is_list_known;  // if not, `list` shows only the mode
 };
 
 // One that was opened with O_PATH shows it only through /proc.
@@ -47,10 +48,16 @@ ssize_t read_list(int file, std::span<char> into) {
   return getxattr(concat("/proc/self/fd/", file).c_str(), list_attribute, into.data(), into.size());
 }
 
-std::vector<char> list_bytes_of(int file) {
-  std::vector<char> bytes(std::max<ssize_t>(0, read_list(file, {})));
-  if (!bytes.empty()) bytes.resize(std::max<ssize_t>(0, read_list(file, bytes)));
-  return bytes;
+// Empty if the file has no list, and nullopt if that cannot be told.
+std::optional<std::vector<char>> list_bytes_of(int file) {
+  for (std::vector<char> bytes;;) {
+    const ssize_t size = read_list(file, bytes);
+    if (size == 0 || (size < 0 && (errno == ENODATA || errno == ENOTSUP))) return std::vector<char>();
+    if (size < 0 && (errno != ERANGE || bytes.empty())) return std::nullopt;
+    const bool is_read = size > 0 && !bytes.empty();
+    bytes.resize(std::max<ssize_t>(0, size));
+    if (is_read) return bytes;
+  }
 }
 
 // For a directory, the right to enter stands for both reading and writing.
@@ -61,7 +68,8 @@ Rights rights_of(int file) {
     if (!S_ISDIR(status.stx_mode)) return bits & read_write;
     return (bits & ACL_EXECUTE) != 0 ? read_write : 0;
   };
-  const std::vector<char> bytes = list_bytes_of(file);
+  const std::optional<std::vector<char>> found = list_bytes_of(file);
+  const std::vector<char> bytes = found.value_or(std::vector<char>());
   // Where there is a list, the group's bits of the mode are its mask.
   const uint16_t group_bits = of(status.stx_mode >> 3);
   AccessList list;
@@ -73,7 +81,15 @@ Rights rights_of(int file) {
   list.try_emplace(the_group, group_bits);
   list[the_owner] = of(status.stx_mode >> 6);
   list[others] = of(status.stx_mode);
-  return {status.stx_uid, status.stx_gid, status.stx_mode, status.stx_nlink, std::move(list)};
+  return {status.stx_uid,   status.stx_gid,  status.stx_mode,
+          status.stx_nlink, std::move(list), found.has_value()};
+}
+
+// A list that cannot be read may shut out anyone but the owner.
+Rights least_rights_of(int file) {
+  Rights rights = rights_of(file);
+  if (!rights.is_list_known) rights.list[the_group] = rights.list[others] = 0;
+  return rights;
 }
 
 // A list that names nobody becomes a plain mode, and replaces any that the file inherited.
@@ -141,7 +157,7 @@ bool group_is_mapped(int file, const Rights& rights) {
 
 // With no_id for an owner or group that may be unmapped, who must not be taken for "nobody".
 Rights certain_rights_of(int file) {
-  Rights rights = rights_of(file);
+  Rights rights = least_rights_of(file);
   if (!group_is_mapped(file, rights)) rights.gid = no_id;
   if (!owner_is_mapped(file, rights)) rights.uid = no_id;
   drop_unmapped(rights.list);
@@ -197,6 +213,10 @@ uint16_t rights_beyond(const Rights& model, const Rights& file) {
 
 void set_list(int file, const Rights& own, AccessList list) {
   drop_unmapped(list);
+  // A list that cannot be read back would show only its mask, and so would look open.
+  if (!own.is_list_known &&
+      std::ranges::count_if(list, [](const auto& entry) { return entry.second != 0; }) == 1)
+    std::erase_if(list, [](const auto& entry) { return entry.first.second != no_id; });
   if (list == own.list || write_list(file, list)) return;
   // The file system has no lists, or no room for one.
   while (list.size() > 3) {
@@ -258,9 +278,15 @@ void take_rights(int model, const Rights& wanted, int file, uint32_t umask, Chow
     return list;
   };
   Rights own = rights_of(file);
-  if (own.links > 1) return;  // under another name it may be somebody else's file
+  // Under another name it may serve something else. So it is only ever narrowed, and only if the model's owner owns it.
+  if (own.links > 1) {
+    if (own.uid != wanted.uid || rights_beyond(least_rights_of(model), own) == 0) return;
+    Rights narrowed = own;
+    narrow(narrowed, wanted);
+    return set_list(file, own, narrowed.list);
+  }
   // Someone who could tell the groups apart has been here.
-  if (wanted.gid == no_id && own.gid == overflow_id && own.list == rights_of(model).list) return;
+  if (wanted.gid == no_id && own.gid == overflow_id && own.list == least_rights_of(model).list) return;
   const bool other_owner = own.uid != wanted.uid && wanted.uid != no_id;
   const auto try_chown = [&](uint32_t uid, uint32_t gid) {
     const bool is_root = geteuid() == 0;
@@ -322,18 +348,19 @@ bool may_be_unmapped(uint32_t owner, int directory) {
 }
 
 bool File::has_other_readers_than(const File& model) const {
-  return (rights_beyond(rights_of(model.checked_descriptor()), rights_of(checked_descriptor())) & ACL_READ) !=
-         0;
+  return (rights_beyond(least_rights_of(model.checked_descriptor()), rights_of(checked_descriptor())) &
+          ACL_READ) != 0;
 }
 
 uint64_t File::access_list_digest(const FileStatus& status) const {
   if (status.is_owners_alone) return 0;
-  const std::vector<char> bytes = list_bytes_of(descriptor_);
-  return bytes.empty() ? 0 : checksum(bytes, 0);
+  const std::optional<std::vector<char>> bytes = list_bytes_of(descriptor_);
+  if (!bytes) return 1;
+  return bytes->empty() ? 0 : checksum(*bytes, 0);
 }
 
 bool File::is_private_like(const File& model) const {
-  const Rights wanted = rights_of(model.checked_descriptor()), own = rights_of(checked_descriptor());
+  const Rights wanted = least_rights_of(model.checked_descriptor()), own = rights_of(checked_descriptor());
   return rights_beyond(wanted, own) == 0 && !shuts_out(wanted, own.uid);
 }
 
