@@ -60,7 +60,7 @@ struct Options {
   // user, or any if it is root, and in the same PID namespace. It passes it on in that way too.
   bool use_socket = true;
 
-  // In a cluster that commits by a quorum, lets this handle's snapshots be Freshness::local unless they ask for more. That
+  // In a cluster, lets this handle's snapshots and backups be Freshness::local unless they ask for more. That
   // saves a round trip, and works on a node that is cut off. It is off because their answers may be out of date, so turn it on
   // only for reports and the like (journal/standby-engine.md).
   bool local_reads = false;

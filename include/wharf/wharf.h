@@ -261,7 +261,7 @@ class WHARF_API Database {
   // The table of that name, created if there is none and the handle can write.
   Table table(std::string_view name);
 
-  // In a cluster that commits by a quorum it is the latest, unless Options::local_reads is set. In any other it is local.
+  // In a cluster that holds for the commits of every host, unless Options::local_reads is set.
   [[nodiscard]] Snapshot snapshot();
   // Errc::busy if this node is not that fresh by the timeout. Errc::outcome_unknown if the commit is not in its history.
   [[nodiscard]] Snapshot snapshot(const Freshness& freshness);

@@ -2,6 +2,7 @@
 #include "api/state.h"
 #include "base/scope_exit.h"
 #include "platform/faults.h"
+#include "shared/node.h"
 #include "txn/commit.h"
 
 namespace wharf {
@@ -139,12 +140,17 @@ void Transaction::drop_table(Table table) {
 void Transaction::await_durable() {
   txn::Workspace& workspace = writing(state_);
   platform::expect_faults();
-  state_->engine->await_read_durable(workspace.lane(), workspace.position());
+  workspace.leave_batch();
+  const Deadline deadline = workspace.pager().deadline();
+  state_->engine->await_read_durable(workspace.lane(), workspace.position(), deadline);
+  workspace.check_was_latest(deadline);
 }
 
 void Transaction::await_durable(Table table, Bytes key) {
   txn::Workspace& workspace = writing(state_);
-  if (!workspace.is_row_as_at(workspace.pager().confirmed(), table, key)) await_durable();
+  workspace.leave_batch();
+  if (!workspace.is_row_as_at(workspace.pager().confirmed(), table, key)) return await_durable();
+  if (is_node(workspace.pager().log().region())) workspace.check_was_latest(workspace.pager().deadline());
 }
 
 Savepoint Transaction::savepoint() {

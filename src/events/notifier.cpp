@@ -1,6 +1,8 @@
 #include "api/state.h"
+#include "commit/quorum_wait.h"
 #include "events/vigil.h"
 #include "history/tokens.h"
+#include "shared/node.h"
 
 namespace wharf {
 namespace {
@@ -12,16 +14,24 @@ class TicketWatch final : public ops::Watch {
   TicketWatch(Database& database, Pager& pager, Ticket ticket)
       : database_(database), pager_(pager), ticket_(ticket) {}
 
+  void check_files(const Pager& pager) override {
+    Database::State::engine_behind(database_).ask_about(ticket_, [&] { Watch::check_files(pager); });
+  }
+
   Change catch_up() override {
     const Position seen = number_of(pager_.confirmed());
-    return database_.poll(ticket_) ? Change{Change::Kind::certain, ticket_.position}
-                                   : Change{Change::Kind::none, seen};
+    if (database_.poll(ticket_)) return {Change::Kind::certain, ticket_.position};
+    // A flush ends or fails by itself, but a majority may stay away for good.
+    if (awaits_relay(pager_.log().region()) && !pager_.log().is_followed() && deadline_.passed())
+      fail_unconfirmed(pager_.path());
+    return {Change::Kind::none, seen};
   }
 
  private:
   Database& database_;
   Pager& pager_;
   Ticket ticket_;
+  Deadline deadline_ = pager_.deadline();
 };
 
 // A watch cannot begin before its starting point is confirmed.
@@ -125,7 +135,8 @@ std::optional<Event> Notifier::next() {
 
 uint64_t Notifier::expect_durable(Ticket ticket) {
   State& state = live(state_);
-  return state.begin(std::make_shared<TicketWatch>(state.database, state.pager, ticket));
+  return state.pager.outcomes().after_ordering(
+      [&] { return state.begin(std::make_shared<TicketWatch>(state.database, state.pager, ticket)); });
 }
 
 uint64_t Notifier::expect_commit(Position after) {

@@ -9,8 +9,10 @@ namespace wharf::events {
 std::optional<LogPosition> look(Pager& pager, Mailbox& mailbox, uint64_t wait, ops::Watch& watch) noexcept {
   Event event{wait};
   try {
-    pager.files().check_is_current();
-    event.change = watch.catch_up();
+    watch.check_files(pager);
+    // The caller may be an event loop, and a rewrite can take minutes.
+    const Change nothing_yet{Change::Kind::none, number_of(pager.confirmed())};
+    event.change = pager.is_being_rewritten() ? nothing_yet : watch.catch_up();
   } catch (const std::exception&) {
     event.failure = std::current_exception();
   }

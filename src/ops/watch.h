@@ -17,6 +17,8 @@ class Watch {
  public:
   virtual ~Watch() = default;
 
+  virtual void check_files(const Pager& pager) { pager.files().check_is_current(); }  // before each look
+
   // Accounts for the commits that are confirmed now. If none counts, the position says how far it has looked.
   virtual Change catch_up() = 0;
   // After that: pages of which any commit that counts will change one. Empty if there is no short list.

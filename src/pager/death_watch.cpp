@@ -45,8 +45,8 @@ Atomic<uint32_t>& DeathWatch::take_seat(bool may_write) {
 // Whoever frees a slot first moves its note to FlushState::orphaned, so that is read last.
 void DeathWatch::look_into(Atomic<uint64_t>& seat, uint64_t word) const {
   const Incarnation owner = Incarnation{region_.header().session} << 32 | word >> 32;
+  if (&seat == seat_) return;
   const bool is_dead = !region_.alive(owner);
-  if (!is_dead && (word & Lifeline::cut) == 0) return;
   reached("outcome.committer_died");
   for (const Slot& slot : std::span(region_->slots).first(region_->handles.slot_count.load())) {
     if (slot.owner.load() == owner) state_.abandoned.raise(LogPosition{slot.ordering.get()});

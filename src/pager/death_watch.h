@@ -18,7 +18,8 @@ class DeathWatch {
   DeathWatch& operator=(const DeathWatch&) = delete;
   ~DeathWatch();
 
-  // Stands in the lifeline's word while no thread is on it. Only the handle's lock then tells of its death.
+  // Stands in the lifeline's word while no thread is on it. Only the handle's lock then tells of its death, and that
+  // can outlast waitpid. So readers wait for such a handle's commits as if it had died.
   static constexpr uint32_t unwatched = platform::Lifeline::untied;
 
   Atomic<uint32_t>& take_seat(bool may_write);  // once, before any commit. Returns the lifeline's word

@@ -6,6 +6,14 @@
 #include "shared/confirmed.h"
 
 namespace wharf {
+namespace {
+
+// The C and Python interfaces keep a ticket in one integer.
+uint64_t name_of(Ticket ticket) {
+  return ticket.token != 0 ? ticket.token : ticket.position;
+}
+
+}  // namespace
 
 // A dead process's locks may outlast its reaping, so nothing tells which commits still have someone waiting.
 Outcomes::Outcomes(const Log& log, Marks* marks)
@@ -68,20 +76,40 @@ void Outcomes::refuse_reader_behind_damage(LogPosition position) const {
   if (const std::optional<Error> damage = log_.find_damage()) fail_behind_damage(region_.path(), *damage);
 }
 
-Finding Outcomes::find(const History& history, Ticket ticket) const {
-  const uint64_t name = ticket.token != 0 ? ticket.token : ticket.position;
+void Outcomes::rethrow_as_doubt() const {
+  try {
+    try {
+      throw;
+    } catch (const std::exception& error) {
+      const auto* ours = dynamic_cast<const Error*>(&error);
+      if (ours != nullptr && ours->code() == Errc::outcome_unknown) throw;
+      fail_outcome_unknown(region_.path(), concat("could not be followed to its end (", error.what(), ")"));
+    }
+  } catch (const std::bad_alloc&) {
+    throw Error(out_of_memory_);
+  }
+}
+
+void Outcomes::check_is_ticket(Ticket ticket) const {
+  const uint64_t name = name_of(ticket);
   if (is_token(name) && name % 2 == 0) {
     fail(Errc::invalid_argument, region_.path(), name,
          " is no ticket; it may have been rounded, so keep tickets as 64-bit integers or as text");
   }
-  if (name == 0) return {Fate::confirmed};
-  if (!is_token(name)) {
+  if (name != 0 && !is_token(name)) {
     fail(LogPosition{name} > region_->log.head.key() ? Errc::invalid_argument : Errc::outcome_unknown,
          region_.path(), name,
          " is no ticket; if it is a position, a copy of the database may have used it for ",
          "another commit, so read the data, and from now on keep the whole ticket or its token");
   }
+}
+
+Finding Outcomes::find(const History& history, Ticket ticket) {
+  check_is_ticket(ticket);
+  const uint64_t name = name_of(ticket);
+  if (name == 0) return {Fate::confirmed};
   const Finding commit = history.find_token(name);
+  if (commit.fate != Fate::pending) deferrals_.note_told(name, commit.fate != Fate::confirmed);
   if (commit.fate == Fate::unknown) {
     fail(Errc::outcome_unknown, region_.path(), "whether it has the commit with ticket ", name,
          " is no longer known; read the data to find out");
@@ -124,7 +152,7 @@ bool Outcomes::poll(const Finding& commit) {
 }
 
 // A transaction that wrote nothing can get here before the session has left any trace on the disk.
-bool Outcomes::defer(Ticket ticket) {
+bool Outcomes::defer(Ticket ticket, WriteGate::Tenure tenure) {
   const LogPosition position{ticket.position};
   const LogPosition durable = region_->flush.durable.load();
   if (position > durable && (generation_of(position) > generation_of(durable) + 1 ||
@@ -132,14 +160,18 @@ bool Outcomes::defer(Ticket ticket) {
     reached("outcome.ticket_too_far_ahead");
     return false;
   }
-  see_through(ticket);
+  see_through(ticket, tenure);
   return true;
 }
 
-void Outcomes::see_through(Ticket ticket) {
+void Outcomes::see_through(Ticket ticket, WriteGate::Tenure tenure) {
   const LogPosition position{ticket.position};
   if (position > region_->flush.durable.load()) background_.flush(position);
   if (position > region_->history.certain.load()) last_deferred_.raise({position, ticket.token});
+  if (!is_of_cluster(region_)) return;
+  // In a later tenure *confirmed* may have passed commits that were undone, so it is read first.
+  const LogPosition reached_to = confirmed(region_).position;
+  deferrals_.add(ticket, tenure, WriteGate(log_).tenure() == tenure ? reached_to : no_position);
 }
 
 }  // namespace wharf

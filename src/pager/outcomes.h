@@ -13,6 +13,7 @@
 #include "history/history.h"
 #include "log/background_flusher.h"
 #include "pager/death_watch.h"
+#include "pager/deferrals.h"
 #include "wharf/wharf.h"
 
 namespace wharf {
@@ -23,8 +24,8 @@ class Outcomes {
   Outcomes(const Log& log, Marks* marks);
 
   // Has its commit made durable with nobody waiting. False if it is too far ahead of the disk: wait for it instead.
-  [[nodiscard]] bool defer(Ticket ticket);
-  void see_through(Ticket ticket);  // the same, however far ahead it is
+  [[nodiscard]] bool defer(Ticket ticket, WriteGate::Tenure tenure);
+  void see_through(Ticket ticket, WriteGate::Tenure tenure);  // the same, however far ahead it is
   void flush_later(LogPosition position) { background_.flush(position); }  // the same, with no ticket
   LogPosition last_deferred() const { return last_deferred_.key(); }
   Ticket last_ticket() const {
@@ -34,8 +35,9 @@ class Outcomes {
   // Flushes what was deferred, and stops the background thread for good.
   void finish() { background_.finish(); }
 
+  void check_is_ticket(Ticket ticket) const;
   // A commit that is confirmed or pending. Errc::outcome_unknown for any other.
-  Finding find(const History& history, Ticket ticket) const;
+  Finding find(const History& history, Ticket ticket);
   // For such a commit. `poll` throws Errc::outcome_unknown if its flush has failed, and otherwise sees to it that someone
   // is flushing.
   bool is_confirmed(const Finding& commit);
@@ -50,6 +52,18 @@ class Outcomes {
     await(committer, commit.earliest, commit.latest, deadline);
   }
 
+  // Runs a step that follows the ordering of a commit. Every failure becomes Errc::outcome_unknown, since any other would
+  // say that nothing was committed.
+  template <class Step>
+  decltype(auto) after_ordering(const Step& step) const {
+    try {
+      return step();
+    } catch (const std::exception&) {
+      rethrow_as_doubt();
+    }
+  }
+
+  Deferrals& deferrals() { return deferrals_; }
   DeathWatch& death_watch() { return deaths_; }
   // Call it before taking a snapshot, which must then be at this position or later.
   LogPosition must_see();
@@ -57,6 +71,7 @@ class Outcomes {
 
  private:
   void await(Committer& committer, LogPosition position, LogPosition in_doubt, const Deadline& deadline);
+  [[noreturn]] void rethrow_as_doubt() const;
   void adopt_orphans(uint64_t doubts);
   void note_doubt(LogPosition position);
   void refuse_reader_behind_damage(LogPosition position) const;
@@ -71,6 +86,7 @@ class Outcomes {
   AtomicPair<LogPosition> last_deferred_{};  // and its token
 
   Error out_of_memory_;  // made while there is some. Copying it takes none
+  Deferrals deferrals_;
   DeathWatch deaths_{region_};
   BackgroundFlusher background_;
 };

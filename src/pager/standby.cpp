@@ -42,19 +42,43 @@ void await_members_files(const Pager& pager, bool is_relay) {
   }
 }
 
+[[noreturn]] void fail_cannot_ask(const Pager& pager, std::string_view what) {
+  fail(Errc::busy, pager.path(), "a reader without write access cannot ask ", what,
+       "; ask for a local read, or use a handle that may write the files");
+}
+
+bool is_plainly_confirmed(const Pager& pager, LogPosition position) {
+  return position <= pager.confirmed() && was_rewritten(pager.log().region(), position) == Rewritten::no;
+}
+
+// Fate::pending at the deadline.
+Fate await_fate_of(Pager& pager, Ticket ticket, const Deadline& deadline) {
+  const auto find = [&] {
+    return pager.ask_history([&](const History& history) { return history.find_token(ticket.token); });
+  };
+  return await_settled(pager, find, deadline).fate;
+}
+
+[[noreturn]] void fail_lost_deferrals(const Pager& pager) {
+  reached("node.reports_lost_deferrals");
+  fail(Errc::outcome_unknown, pager.path(),
+       "earlier deferred commits of this handle were not confirmed before its primary was replaced, and may "
+       "be "
+       "lost; this call committed nothing, so read the data to see what to do again");
+}
+
 }  // namespace
 
-void await_latest(const Pager& pager, const Deadline& deadline) {
+void check_can_settle(const Pager& pager) {
   await_membership_for_final_answer(pager);
+  if (const Lookout* lookout = pager.files().lookout(); lookout != nullptr && lookout->has_session())
+    fail_cannot_ask(pager, "the writers to settle commits that are in doubt");
+}
+
+void await_latest(const Pager& pager, const Deadline& deadline) {
   const Region& region = pager.log().region();
-  if (const Lookout* lookout = pager.files().lookout();
-      lookout != nullptr && (awaits_relay(region) || lookout->has_session())) {
-    fail(Errc::busy, region.path(), "a reader without write access cannot ask ",
-         awaits_relay(region) ? "the cluster which commit is the latest"
-                              : "the writers to settle commits that are in doubt",
-         "; ask for a local read, or use a handle that may write the files");
-  }
   if (!awaits_relay(region)) return;
+  if (pager.files().lookout() != nullptr) fail_cannot_ask(pager, "the cluster which commit is the latest");
   NodeState& node = region->node;
   const uint64_t ticket = node.read_ticket.fetch_add(1) + 1;
   Bell(node.relay_bell).ring();
@@ -67,7 +91,7 @@ void await_latest(const Pager& pager, const Deadline& deadline) {
       fail<TimedOut>(
           Errc::busy, region.path(),
           "timed out waiting for the cluster to say which commit is the latest; see that its relay runs "
-          "and reaches a majority, or ask for a local read, which may be out of date");
+          "and reaches the other hosts, or ask for a local read, which may be out of date");
     }
     bell.wait(signal, deadline.nap(platform::second));
   }
@@ -114,14 +138,8 @@ bool wait_until_primary(Pager& pager, const Deadline& deadline) {
   }
 }
 
-bool reads_latest(const Pager& pager) {
-  return needs_rounds(pager.log().region()) && !pager.options().local_reads;
-}
-
-void await_freshness(Pager& pager, const Freshness& freshness) {
-  if (freshness.kind == Freshness::Kind::local) return;
+void await_at_least(Pager& pager, const Freshness& freshness) {
   const Deadline deadline = pager.deadline();
-  if (freshness.kind == Freshness::Kind::latest) return await_latest(pager, deadline);
   bool is_finding = false;
   const auto find = [&] {
     is_finding = true;
@@ -149,13 +167,6 @@ void await_freshness(Pager& pager, const Freshness& freshness) {
        "cannot show that commit until this host has stored it: ", doubt.value().what());
 }
 
-// If the node has taken nobody else's commit by the end of a later round, it had the latest all along.
-void check_was_latest(const Pager& pager, Lane& lane, const Deadline& deadline) {
-  if (!reads_latest(pager)) return;
-  await_latest(pager, deadline);
-  lane.committer().check_tenure();
-}
-
 Finding await_settled(Pager& pager, const std::function<Finding()>& find, const Deadline& deadline) {
   for (;;) {
     const LogPosition seen = pager.confirmed();
@@ -167,28 +178,32 @@ Finding await_settled(Pager& pager, const std::function<Finding()>& find, const 
   }
 }
 
+void report_lost_deferrals(Pager& pager, const Committer& committer, const Deadline& deadline) {
+  if (!is_node(pager.log().region())) return;
+  const auto is_kept = [&](Ticket ticket) {
+    if (is_plainly_confirmed(pager, LogPosition{ticket.position})) return true;
+    const Fate fate = await_fate_of(pager, ticket, deadline);
+    if (fate == Fate::pending) deadline.check(pager.path(), "the cluster to settle earlier deferred commits");
+    return fate == Fate::confirmed;
+  };
+  if (pager.outcomes().deferrals().take_loss(committer.tenure(), is_kept)) fail_lost_deferrals(pager);
+}
+
 void await_deferred(Pager& pager, const Deadline& deadline) {
-  const LogPosition last = pager.outcomes().last_deferred();
-  if (last <= pager.confirmed() && was_rewritten(pager.log().region(), last) == Rewritten::no) return;
+  if (pager.outcomes().deferrals().has_untold_loss()) fail_lost_deferrals(pager);
+  if (is_plainly_confirmed(pager, pager.outcomes().last_deferred())) return;
   const auto find = [&] { return pager.find(pager.outcomes().last_ticket()); };
   if (await_settled(pager, find, deadline).fate == Fate::pending) fail_unconfirmed(pager.path());
 }
 
 // A machine that is restored with its memory can give one point to two commits, so to find it there proves nothing.
 void fail_as_history_says(Pager& pager, Ticket ticket, const Deadline& deadline) {
-  const auto find = [&] {
-    return pager.ask_history([&](const History& history) { return history.find_token(ticket.token); });
-  };
-  Fate fate = Fate::unknown;
-  const std::optional<Error> error =
-      caught([&] { fate = await_settled(pager, find, deadline).fate; }, Errc::busy, Errc::interrupted,
-             Errc::io, Errc::corrupt, Errc::snapshot_expired);
-  if (fate == Fate::absent) {
+  if (pager.outcomes().after_ordering([&] { return await_fate_of(pager, ticket, deadline); }) ==
+      Fate::absent) {
     reached("node.commit_was_lost");
     fail_not_primary(pager.path());
   }
-  fail_outcome_unknown(pager.path(), concat("this node is no longer the primary",
-                                            error ? concat(" (", error->what(), ")") : ""));
+  fail_outcome_unknown(pager.path(), "this node is no longer the primary");
 }
 
 }  // namespace wharf

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "pager/pager.h"
+#include "shared/node.h"
 #include "wharf/wharf.h"
 
 namespace wharf {
@@ -15,17 +16,37 @@ void await_membership_for_final_answer(const Pager& pager);
 RoleInfo role_of(const Log& log);
 bool wait_until_primary(Pager& pager, const Deadline& deadline);
 
-// Whether a snapshot that names no freshness must be the latest, and so needs a round.
-bool reads_latest(const Pager& pager);
-// Returns once a snapshot at *confirmed* is that fresh. For the latest, the reader takes a ticket, and the relay releases
-// that after a majority has answered a later message. Errc::busy at the handle's timeout.
+// Returns once a snapshot at *confirmed* has every commit that had returned, on any host, before the call. On a node that
+// awaits its relay that takes a *round*: the reader takes a ticket, and the relay releases that after the primary, and with a
+// quorum a majority, has answered a later message. Errc::busy at the deadline, or at once for an onlooker, who cannot ask.
 void await_latest(const Pager& pager, const Deadline& deadline);
-void await_freshness(Pager& pager, const Freshness& freshness);
-// The same after the fact, for a transaction that wrote nothing. Errc::not_primary if others may have committed.
-void check_was_latest(const Pager& pager, Lane& lane, const Deadline& deadline);
+
+// Every reader whose answers count at once takes its snapshot through this, unless it has asked for a local read. An onlooker
+// learns what its host has become only as it pins, so it is judged after that.
+template <class Pin>
+void pin_latest(const Pager& pager, const Pin& pin) {
+  const auto ask = [&] {
+    if (awaits_relay(pager.log().region())) await_latest(pager, pager.deadline());
+  };
+  const bool looks_on = pager.log().is_followed();
+  if (!looks_on) ask();
+  pin();
+  if (looks_on) ask();
+}
+// The same for a reader that names no freshness, and cannot write. Only that obeys Options::local_reads.
+template <class Pin>
+void pin_by_default(const Pager& pager, const Pin& pin) {
+  pager.options().local_reads ? pin() : pin_latest(pager, pin);
+}
+
+// Errc::busy for an onlooker beside writers, whose commits in doubt it cannot settle.
+void check_can_settle(const Pager& pager);
+void await_at_least(Pager& pager, const Freshness& freshness);  // until a snapshot would have that commit
 
 // Returns the first answer of `find` that is not Fate::pending, or its last at the deadline.
 Finding await_settled(Pager& pager, const std::function<Finding()>& find, const Deadline& deadline);
+// Before a transaction is ordered: Errc::outcome_unknown if it must first hear of lost deferred commits (deferrals.h).
+void report_lost_deferrals(Pager& pager, const Committer& committer, const Deadline& deadline);
 // For a close: Errc::outcome_unknown unless the handle's last deferred commit is confirmed by the deadline.
 void await_deferred(Pager& pager, const Deadline& deadline);
 // For a commit that was undone here. Errc::not_primary once the history has gone on without it, and else outcome_unknown.

@@ -7,6 +7,7 @@
 #include "commit/commit_loop.h"
 #include "history/epoch_opener.h"
 #include "history/tokens.h"
+#include "pager/standby.h"
 #include "txn/bookmarks.h"
 #include "txn/update.h"
 
@@ -48,6 +49,7 @@ class Batch final : public PendingCommit {
   // It may append no ticket.
   void run(std::vector<Ticket>& tickets) {
     reached("batch.begins");
+    report_lost_deferrals(engine_.pager(), committer(), deadline_);
     workspace_.begin(Mode::writing, Start::ordered);
     rank_.began_at = workspace_.position();
     workspace_.lane().unpin();
@@ -65,15 +67,19 @@ class Batch final : public PendingCommit {
     const std::exception_ptr thrown = runs_[size_ - 1].thrown;
     Ordered last{.position = position.value_or(workspace_.position()), .wrote = position.has_value()};
     const Point seen = last.wrote ? seen_ : workspace_.lane().point();
-    Point point = seen;
-    for (const Run& run : std::span(runs_).first(size_ - (thrown ? 1 : 0))) {
-      if (run.writes) point = {epoch_opener_.tag(), point.number + 1};
-      tickets.push_back({number_of(point == seen ? workspace_.position() : last.position), token_of(point)});
+    const std::span ended = std::span(runs_).first(size_ - (thrown ? 1 : 0));
+    last.commits = std::ranges::count(ended, true, &Run::writes);
+    last.token = token_of(last.wrote ? Point{epoch_opener_.tag(), seen.number + last.commits} : seen);
+    const Wait wait = thrown ? Wait::until_durable : Wait::deferred;
+    // A ticket vouches for what its transaction read, so with no write to confirm, the round comes first.
+    if (!last.wrote) complete(engine_, workspace_, last, wait, deadline_);
+    append_tickets(tickets, ended, seen, last);
+    if (last.wrote) {
+      Outcomes& outcomes = engine_.pager().outcomes();
+      outcomes.after_ordering(
+          [&] { outcomes.see_through(tickets.back(), committer().tenure()); });  // a wait may fail
+      complete(engine_, workspace_, last, wait, deadline_);
     }
-    last.token = token_of(point);
-    last.commits = point.number - seen.number;
-    if (size_ > 1 || !thrown) engine_.pager().outcomes().see_through(tickets.back());  // a wait may fail
-    complete(engine_, workspace_, last, thrown ? Wait::until_durable : Wait::deferred, deadline_);
     if (thrown) std::rethrow_exception(thrown);
   }
 
@@ -84,6 +90,21 @@ class Batch final : public PendingCommit {
   Committer& committer() override { return workspace_.lane().committer(); }
   bool queues() const override { return true; }
   bool is_batch() const override { return true; }
+
+  // A replaced primary has the commit that the first members saw, though there are later ones. Only the confirmation of
+  // the write that follows them shows that there were none, so on a node they get its ticket.
+  void append_tickets(std::vector<Ticket>& tickets, std::span<const Run> ended, Point seen,
+                      const Ordered& last) {
+    const uint64_t least = last.wrote && is_of_cluster(committer().region()) ? 1 : 0;
+    uint64_t written = 0;
+    for (const Run& run : ended) {
+      if (run.writes) ++written;
+      const uint64_t ahead = std::max(written, least);
+      tickets.push_back(ahead == 0 ? Ticket{number_of(workspace_.position()), token_of(seen)}
+                                   : Ticket{number_of(last.position),
+                                            token_of({epoch_opener_.tag(), seen.number + ahead})});
+    }
+  }
 
   Retry prepare(Retry last) override {
     if (last == Retry::too_large) cut_before(std::min(building_, size_ / 2));
@@ -167,7 +188,7 @@ class Batch final : public PendingCommit {
       if (!run.thrown) throw;
       if (engine_.inherited()) throw Forked{run.thrown};
     }
-    workspace_.end_member();
+    const bool stays = workspace_.end_member();
     committer().turn().renew();
     const Nanos took = platform::now() - began;
     deadline_.discount(took);
@@ -175,7 +196,7 @@ class Batch final : public PendingCommit {
     const bool plain = is_plain(workspace_.writes(), workspace_.reads());
     if (plain) note_leaves(run, draft);
     const bool slow = is_rerun && took > slow_rerun && ++slow_reruns_ > slow_reruns_max;
-    if (run.thrown || (plain && !slow)) return true;
+    if (stays && (run.thrown || (plain && !slow))) return true;
     cut_before(building_, slow ? size_ - building_ : 1);
     return false;
   }

@@ -65,77 +65,123 @@ Engine::WorkspacePtr Engine::idle_workspace() {
   return {std::make_unique<Workspace>(pager_, spare_buffers_).release(), {this}};
 }
 
-Engine::WorkspacePtr Engine::begin(Mode mode, Start start) {
-  pager_.before_transaction();
+// A standby keeps its tenure as it becomes the primary, so the gate must be seen open after the tenure is noted.
+Engine::WorkspacePtr Engine::workspace_for_writing() {
+  pager_.check_has_write_access();
   WorkspacePtr result = workspace();
+  pager_.check_writable();
+  return result;
+}
+
+// Begins after the commits in doubt.
+void Engine::begin_settled(Workspace& workspace, Mode mode, Start start, LogPosition at_least) {
+  pager_.before_transaction();
   const Disclosure disclosure(pager_.log().region());
   const LogPosition orphaned = pager_.outcomes().must_see();
-  const LogPosition must_see = std::max(orphaned, disclosure.must_see());
-  result->begin(mode, start);
-  if (must_see > result->position()) {
+  const LogPosition must_see = std::max({orphaned, disclosure.must_see(), at_least});
+  workspace.begin(mode, start);
+  if (must_see > workspace.position()) {
     reached("txn.settles_orphans");
-    if (must_see > orphaned) disclosure.note_wait();
+    if (must_see > std::max(orphaned, at_least)) disclosure.note_wait();
     const Deadline deadline = pager_.deadline();
     const platform::Nanos least =
         must_see == pager_.outcomes().ordered_at_open() ? first_read_patience_min : 0;
     const Deadline step = deadline.for_step(std::max(deadline.left(), least));
     const std::optional<Error> error =
-        caught([&] { await_read_durable(result->lane(), must_see, step); }, Errc::io, Errc::no_space);
+        caught([&] { await_read_durable(workspace.lane(), must_see, step); }, Errc::io, Errc::no_space);
     if (error && !is_flushed_by_another(pager_, must_see, Deadline(least))) throw Error(*error);
-    result->begin(mode, start);
+    workspace.begin(mode, start);
   }
+}
+
+// A read is taken as the last word on a commit in doubt, so it must not show one that no recovery would reach.
+void Engine::check_doubts_are_recoverable(Workspace& workspace) {
+  const Log& log = pager_.log();
+  if (!log.reset().has_damage()) return;
+  const LogPosition in_doubt = std::min(log.region()->flush.orphaned.load(), pager_.outcomes().must_see());
+  if (!log.reset().is_behind_damage(in_doubt)) return;
+  const std::optional<Error> damage = log.find_damage();
+  if (!damage) return;
+  pager_.errors().attempt("checkpoint.background", [&] { await_read_durable(workspace.lane(), in_doubt); });
+  if (!log.reset().is_behind_damage(in_doubt)) return;
+  fail(damage->code(), pager_.path(), "has commits in doubt that no recovery would reach (", damage->what(),
+       "); to save its rows, take a backup or ask for a local read");
+}
+
+Engine::WorkspacePtr Engine::begin_latest(LogPosition at_least) {
+  WorkspacePtr result;
+  const auto pin = [&] { begin_settled(*(result = workspace()), Mode::reading, Start::durable, at_least); };
+  // That error says that a commit in doubt was undone during the wait for it.
+  while (caught([&] { pin_latest(pager_, pin); }, Errc::not_primary)) result.reset();
+  check_doubts_are_recoverable(*result);
   return result;
+}
+
+// On a node that is cut off, commits in doubt stay so.
+Engine::WorkspacePtr Engine::begin_local() {
+  for (WorkspacePtr result = workspace();;) {
+    if (awaits_relay(pager_.log().region())) {
+      pager_.before_transaction();
+      result->begin(Mode::reading, Start::durable);
+      return result;
+    }
+    if (!caught([&] { begin_settled(*result, Mode::reading, Start::durable); }, Errc::not_primary))
+      return result;
+  }
 }
 
 Engine::WorkspacePtr Engine::begin_snapshot() {
-  if (!awaits_relay(pager_.log().region())) {
-    WorkspacePtr result = begin(Mode::reading, Start::durable);
-    // An onlooker finds out only now that the database has joined a quorum.
-    if (!pager_.log().is_followed() || !reads_latest(pager_)) return result;
-  }
-  return begin_fresh(reads_latest(pager_) ? Freshness::latest() : Freshness::local());
+  return pager_.options().local_reads ? begin_local() : begin_latest(no_position);
 }
 
-// Only the latest must see commits that are in doubt. On a node that is cut off, those stay so.
 Engine::WorkspacePtr Engine::begin_fresh(const Freshness& freshness) {
-  await_freshness(pager_, freshness);
-  WorkspacePtr result;
-  if (freshness.kind == Freshness::Kind::latest || !awaits_relay(pager_.log().region())) {
-    while (caught([&] { result = begin(Mode::reading, Start::durable); }, Errc::not_primary))
-      await_freshness(pager_, freshness);
-    return result;
+  if (freshness.kind != Freshness::Kind::latest) {
+    if (freshness.kind != Freshness::Kind::local) await_at_least(pager_, freshness);
+    return begin_local();
   }
-  pager_.before_transaction();
-  (result = workspace())->begin(Mode::reading, Start::durable);
-  return result;
+  check_can_settle(pager_);
+  // Where no relay confirms commits, an onlooker sees one as soon as it is in the log's file.
+  const Region& region = pager_.log().region();
+  return begin_latest(awaits_relay(region) || pager_.log().is_followed() ? no_position
+                                                                         : region->log.head.key());
 }
 
 Engine::WorkspacePtr Engine::begin_writing() {
-  pager_.check_writable();
-  const bool has_deferred = last_deferred() > pager_.confirmed();
-  return begin(Mode::writing, has_deferred ? Start::ordered : Start::durable);
+  WorkspacePtr result = workspace_for_writing();
+  pin_latest(pager_, [&] {
+    const bool has_deferred = last_deferred() > pager_.confirmed();
+    begin_settled(*result, Mode::writing, has_deferred ? Start::ordered : Start::durable);
+  });
+  result->note_latest();
+  check_doubts_are_recoverable(*result);
+  return result;
 }
 
+// The round comes before the gate, so that nobody else waits for it.
 Engine::WorkspacePtr Engine::begin_exclusive(const ExclusiveOptions& options) {
-  pager_.check_writable();
+  WorkspacePtr result = workspace_for_writing();
   pager_.before_transaction();
-  WorkspacePtr result = workspace();
+  pin_latest(pager_, [&] { begin_alone(*result, options); });
+  result->note_latest();
+  return result;
+}
+
+void Engine::begin_alone(Workspace& workspace, const ExclusiveOptions& options) {
   const Deadline usual = pager_.deadline();
   Deadline deadline = options.timeout ? usual.for_step(options.timeout->count()) : usual;
   if (options.more_time) deadline.extend_by(options.more_time);
-  diag::Stopwatch& stopwatch = result->stopwatch();
+  diag::Stopwatch& stopwatch = workspace.stopwatch();
   stopwatch.begin_attempt(platform::now());
   stopwatch.enter(diag::Phase::exclusive);
   // It may write any key, and cannot give way later: nobody else can commit until it ends.
   claims().await_elders(nullptr, {.began_at = pager_.ordered()}, deadline, stopwatch);
-  result->lane().committer().begin_exclusive(deadline, options.tentative);
-  result->begin(Mode::exclusive, Start::ordered);
+  workspace.lane().committer().begin_exclusive(deadline, options.tentative);
+  workspace.begin(Mode::exclusive, Start::ordered);
   stopwatch.note_exclusive();
   if (!options.tentative) Disclosure(pager_.log().region()).withdraw();
   if (options.sees == Sees::durable ||
-      (options.sees == Sees::ordered_for_all && (options.tentative || !try_disclose(*result))))
-    await_read_durable(result->lane(), result->position(), usual);
-  return result;
+      (options.sees == Sees::ordered_for_all && (options.tentative || !try_disclose(workspace))))
+    await_read_durable(workspace.lane(), workspace.position(), usual);
 }
 
 // A node's confirmations may be taken back, and commits in doubt must be settled.

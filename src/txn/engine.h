@@ -23,15 +23,13 @@ class Engine {
   Engine(const Location& location, const Options& options);
   ~Engine();
 
-  WorkspacePtr workspace();  // with no transaction begun
+  WorkspacePtr workspace();              // with no transaction begun
+  WorkspacePtr workspace_for_writing();  // the same, once the handle and its host take writes
   WorkspacePtr begin_snapshot();
   WorkspacePtr begin_fresh(const Freshness& freshness);
   WorkspacePtr begin_writing();
   WorkspacePtr begin_exclusive(const ExclusiveOptions& options);
 
-  // Has the commit made durable with nobody waiting, and shows it to this handle's later writers. False
-  // if the caller must wait for it after all.
-  [[nodiscard]] bool defer(Ticket ticket) { return pager_.outcomes().defer(ticket); }
   LogPosition last_deferred() { return pager_.outcomes().last_deferred(); }
   // For a forked child, which cannot see the shared state: the same, unless the application has been told that it is durable.
   std::optional<Ticket> last_unconfirmed() {
@@ -68,9 +66,24 @@ class Engine {
     }
   }
 
+  // The same for a call that says what became of a ticket's commit. An onlooker keeps its own errors: it has ordered nothing,
+  // and its Errc::outcome_unknown says that the commit is lost.
+  template <class Call>
+  decltype(auto) ask_about(Ticket ticket, const Call& call) {
+    if (pager_.log().is_followed()) return watch(call);
+    return watch([&] {
+      pager_.outcomes().check_is_ticket(ticket);
+      return pager_.outcomes().after_ordering(call);
+    });
+  }
+
  private:
   WorkspacePtr idle_workspace();
-  WorkspacePtr begin(Mode mode, Start start);
+  WorkspacePtr begin_latest(LogPosition at_least);
+  WorkspacePtr begin_local();
+  void begin_settled(Workspace& workspace, Mode mode, Start start, LogPosition at_least = no_position);
+  void begin_alone(Workspace& workspace, const ExclusiveOptions& options);
+  void check_doubts_are_recoverable(Workspace& workspace);
   bool try_disclose(Workspace& workspace);
 
   uint64_t fork_count_ = platform::fork_count();

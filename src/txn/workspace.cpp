@@ -5,6 +5,7 @@
 
 #include "base/hooks.h"
 #include "base/scope_exit.h"
+#include "pager/standby.h"
 #include "platform/faults.h"
 #include "tree/catalog.h"
 #include "tree/lookahead.h"
@@ -39,12 +40,25 @@ Workspace::Workspace(Pager& pager, SpareBuffers& spares)
 void Workspace::begin(Mode mode, Start start) {
   forget();
   mode_ = mode;
+  is_latest_ = false;
+  member_ = Member::none;
   lane_->set_only_reads(mode == Mode::reading);
   if (mode != Mode::reading) stopwatch().begin_attempt(began_at_ = platform::now());
   position_ = lane_->pin(start);
   catalog_->refresh(*lane_);
   if (catalog_->has_feed())
     pager_.require_features(feed_feature);  // a standby gets the feed without the flag
+}
+
+// If the node has taken nobody else's commit by the end of a later round, it had the latest all along.
+void Workspace::check_was_latest(const Deadline& deadline) {
+  if (!is_latest_) await_latest(pager_, deadline);
+  note_latest();
+}
+
+void Workspace::note_latest() {
+  lane_->committer().check_tenure();
+  is_latest_ = true;
 }
 
 bool Workspace::begin_on_draft() {
@@ -60,6 +74,19 @@ void Workspace::begin_member(size_t member) {
   writes_ = members_writes_[member].get();
   writes_->clear();
   reads_.clear();
+  member_ = Member::running;
+}
+
+bool Workspace::end_member() noexcept {
+  found_leaf_ = {};
+  return std::exchange(member_, Member::none) == Member::running;
+}
+
+void Workspace::leave_batch() {
+  if (member_ == Member::none) return;
+  member_ = Member::has_left;
+  fail(Errc::conflict, pager_.path(),
+       "update_many will run this transaction again by itself; let this error pass");
 }
 
 void Workspace::forget() noexcept {

@@ -25,6 +25,11 @@ class Workspace {
 
   // Starts a transaction, in place of any earlier one.
   void begin(Mode mode, Start start);
+  void
+  note_latest();  // it was begun through pin_latest. Errc::not_primary if its host was replaced meanwhile
+  // For one that may not have been, before its reads count with no write of its own being confirmed. It takes the round now.
+  // Errc::not_primary if another host may have committed since it began.
+  void check_was_latest(const Deadline& deadline);
   void end() noexcept;
   void become_reader() noexcept;  // of its snapshot, without its writes
   // Lets go of the writes and the notes, but not of the snapshot.
@@ -35,7 +40,9 @@ class Workspace {
   [[nodiscard]] bool begin_on_draft();
   // Each member has writes of its own, which last until it begins again. Its notes last until any member does.
   void begin_member(size_t member);
-  void end_member() noexcept { found_leaf_ = {}; }
+  [[nodiscard]] bool end_member() noexcept;  // false if it must be run again by itself
+  // A member reads commits that are not ordered yet, so they have no position and cannot be awaited. This ends its run.
+  void leave_batch();
   const WriteSet& writes_of(size_t member) const { return *members_writes_[member]; }
 
   std::optional<std::string> get(Table table, Bytes key);
@@ -94,6 +101,8 @@ class Workspace {
   Pager::LanePtr lane_;
   uint32_t key_bytes_max_;
   Mode mode_ = Mode::reading;
+  bool is_latest_ = false;
+  enum class Member { none, running, has_left } member_ = Member::none;
   LogPosition position_{};
   platform::Nanos began_at_ = 0;
   std::unique_ptr<Catalog> catalog_ = std::make_unique<Catalog>();

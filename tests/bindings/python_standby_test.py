@@ -6,6 +6,7 @@ import os
 import subprocess
 import threading
 import unittest
+import unittest.mock
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -118,7 +119,8 @@ class StandbyTest(DatabaseTest):
 
         self.assertEqual(begin(0), 0)
         set_role(path, "standby")
-        self.assertEqual((begin(read_only), begin(0)), (0, errno.EACCES))
+        with unittest.mock.patch.dict(os.environ, WHARF_LOCAL_READS="1"):
+            self.assertEqual((begin(read_only), begin(0)), (0, errno.EACCES))
 
 
 if __name__ == "__main__":

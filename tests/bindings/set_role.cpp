@@ -1,4 +1,8 @@
-// `set-role DB standby|primary|cut-off` does to a database what a relay would, for tests that have only public interfaces.
+// `set-role DB ROLE` does to a database what a relay would, for tests that have only public interfaces. The roles:
+//   standby, primary  of a cluster with no quorum
+//   cut-off           a quorum's standby
+//   replaced          a quorum's primary that hears from nobody
+//   back              the same, once it has undone what was not confirmed, and confirms alone
 #include "api/state.h"
 #include "replica/replica.h"
 
@@ -10,6 +14,9 @@ int main(int count, char** words) {
   const std::string_view role = words[2];
   relay.allow_writes(false);
   if (role == "standby") return 0;
-  const auto confirming = role == "primary" ? replica::Confirming::alone : replica::Confirming::by_quorum;
+  if (role == "back") relay.undo_to(relay.confirmed().number);
+  const bool is_alone = role == "primary" || role == "back";
+  const auto confirming = is_alone ? replica::Confirming::alone : replica::Confirming::by_quorum;
   relay.confirm(relay.begin_epoch(relay.last().epoch + 1, confirming).number);
+  if (role == "replaced") relay.allow_writes(true);
 }

@@ -190,7 +190,8 @@ void Workload::await_newest(Site& standby) const {
   size_t state = 0;
   await(standby.name() + " to catch up", [&] {
     standby.check();
-    Snapshot snapshot = database.snapshot();
+    Snapshot snapshot =
+        database.role().by_quorum ? database.snapshot() : database.snapshot(Freshness::local());
     state = state_of(snapshot, state);
     return states_[state] == states_.back();
   });

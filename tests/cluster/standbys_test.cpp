@@ -180,7 +180,7 @@ TEST_F(Standbys, AnInstallationThatWasCutShortIsFinishedFromItsSpoolOrElseByAnot
       Database standby = b_.open();
       replica::Replica source(pager_of(primary_));
       replica::Replica target(pager_of(standby));
-      const replica::CopyPoint own{target.confirmed(), standby.snapshot().point().epoch};
+      const replica::CopyPoint own{target.confirmed(), standby.snapshot(Freshness::local()).point().epoch};
       replica::CopySender sender(pager_of(primary_), source);
       if (keeps_spool)
         replica::CopyReceiver(b_.home(), &pager_of(standby), own).take(0, sender.read(0, {}, 1 << 24).bytes);
@@ -188,7 +188,9 @@ TEST_F(Standbys, AnInstallationThatWasCutShortIsFinishedFromItsSpoolOrElseByAnot
       const std::string rubbish(pager_of(standby).body_bytes(), 'x');
       target.put_pages(std::array{replica::PageBody{first_user_page, rubbish}});
     }
-    EXPECT_EQ(error_of([&] { (void)Database::open(b_.path(), {.timeout = {}}).snapshot(); }), Errc::busy);
+    EXPECT_EQ(
+        error_of([&] { (void)Database::open(b_.path(), {.timeout = {}}).snapshot(Freshness::local()); }),
+        Errc::busy);
     if (!keeps_spool) {
       b_.expect_command({"promote", "--accept-loss"}, 2, "has no whole copy");
       a_.start();
@@ -299,7 +301,7 @@ TEST_F(Standbys, AHistoryThatHasPartedIsRefusedAndKept) {
     b_.await_status(1, "'a' has commits that the primary lacks");
     a_.kill();
     EXPECT_EQ(error_of_a_write(a_), Errc::not_primary);
-    Snapshot kept = primary_.snapshot();
+    Snapshot kept = primary_.snapshot(Freshness::local());
     EXPECT_EQ(lost.state_of(kept), lost.newest());
   }
   primary_.close();
@@ -338,7 +340,7 @@ TEST_F(Standbys, MistakesAreRefusedWithTheirCauses) {
   other.start();
   other.await_status(1, "it serves the database");
   a_.await_log("it serves the database");
-  Snapshot kept = stranger.snapshot();
+  Snapshot kept = stranger.snapshot(Freshness::local());
   EXPECT_EQ(own.state_of(kept), own.newest());
 
   c_.use_key(directory_.file("wrong"));
@@ -397,7 +399,7 @@ TEST_F(Copy, GoesOnFromNewSnapshotsAndSendsNoPageThatItNeedNot) {
     const std::string path = directory_.file("copy" + std::to_string(round));
     replica::CopyReceiver(home_.path(), nullptr, {}).install_as(path, replica::Confirming::alone);
     Database copy = Database::open(path);
-    Snapshot snapshot = copy.snapshot();
+    Snapshot snapshot = copy.snapshot(Freshness::local());
     EXPECT_EQ(workload_.state_of(snapshot), workload_.newest());
     EXPECT_EQ(snapshot.point(), sent);
     EXPECT_TRUE(check(copy).damage.empty());

@@ -418,6 +418,7 @@ TEST_F(Nodes, AWaitForTheQuorumIsNotBlamedOnTheDisk) {
 }
 
 TEST_F(Nodes, ADeposedPrimaryGoesBackWithItsWorkersAttached) {
+  a().relay.release_reads(UINT64_MAX);
   start_quorum();
   const Table table = a().db.table("t");
   Snapshot old = a().db.snapshot();
@@ -441,6 +442,7 @@ TEST_F(Nodes, ADeposedPrimaryGoesBackWithItsWorkersAttached) {
   b().relay.allow_writes(false);
   a().lead(3);
   EXPECT_THAT([&] { unfinished.commit(); }, FailsWith(Errc::not_primary));
+  EXPECT_THAT([&] { a().put_deferred("again", "3"); }, FailsWith(Errc::outcome_unknown, "earlier deferred"));
   a().put_deferred("again", "3");
   a().confirm_all();
   b().follow(a());
@@ -483,6 +485,7 @@ TEST_F(Nodes, AnUndoThatWasInterruptedIsFinishedByTheNextRelay) {
 }
 
 TEST_F(Nodes, ABanStopsAWorkerThatWasPausedJustBeforeItsSwap) {
+  a().relay.release_reads(UINT64_MAX);
   start_quorum();
   const Place last = a().relay.last();
   const std::unique_ptr<Child> worker = stop_child_at("commit.before_order", [&] {
@@ -527,6 +530,77 @@ TEST_F(Nodes, TheLatestStateNeedsARoundThatBeganAfterTheReadDid) {
     node->relay.release_reads(earlier + 1);
     EXPECT_EQ(reader.get().number, node->relay.confirmed().number);
   }
+}
+
+TEST_F(Nodes, NoCommitFollowsALostDeferredOneUntilItsThreadIsTold) {
+  start_quorum();
+  a().put_deferred("lost", "1");
+  fail_over();
+  b().relay.allow_writes(false);
+  a().lead(3);
+  const auto go_on = [&] { a().put_deferred("later", "1"); };
+  const auto is_told_once = [&] {
+    EXPECT_THAT(go_on, FailsWith(Errc::outcome_unknown, "earlier deferred commits"));
+    go_on();
+  };
+  std::async(std::launch::async, is_told_once).get();  // the work may have moved to this thread
+  is_told_once();
+}
+
+TEST_F(Nodes, ALossThatATicketHasShownIsNotReportedAgain) {
+  start_quorum();
+  const Ticket lost = a().put_deferred("lost", "1");
+  fail_over();
+  b().relay.allow_writes(false);
+  a().lead(3);
+  EXPECT_THAT([&] { a().db.wait(lost); }, FailsWith(Errc::outcome_unknown));
+  EXPECT_NO_THROW(a().put_deferred("later", "1"));
+}
+
+TEST_F(Nodes, ATableThatWasTakenBackNamesNoOther) {
+  a().relay.release_reads(UINT64_MAX);
+  start_quorum();
+  Table lost;
+  const Ticket ticket =
+      a().db.update_deferred([&](Transaction& writes) { lost = writes.create_table("lost"); });
+  fail_over();
+  b().relay.allow_writes(false);
+  a().lead(3);
+  EXPECT_THAT([&] { a().db.wait(ticket); }, FailsWith(Errc::outcome_unknown));
+  (void)a().db.update_deferred([](Transaction& writes) { writes.create_table("other"); });
+  a().confirm_all();
+  EXPECT_THAT([&] { (void)a().db.update_deferred([&](Transaction& writes) { writes.put(lost, "k", "v"); }); },
+              FailsWith(Errc::not_found));
+}
+
+TEST_F(Nodes, NothingVouchesForAReadOnAPrimaryThatMayHaveBeenReplaced) {
+  start_quorum();
+  Database db = Database::open(a_path_, node_options(100ms));
+  const Table table = db.table("t");
+  const auto is_refused = FailsWith(Errc::busy, "latest");
+  EXPECT_THAT([&] { (void)db.begin(); }, is_refused);
+  EXPECT_THAT([&] { (void)db.begin_exclusive(); }, is_refused);
+  Database plain = Database::open(a_path_, {.timeout = 100ms});
+  EXPECT_THAT([&] { backup(plain, fs::path(dir_.file("backup"))); }, is_refused);
+  const auto act = [&](Transaction& reads) {
+    EXPECT_THAT([&] { reads.await_durable(); }, is_refused);
+    EXPECT_THAT([&] { reads.await_durable(table, "first"); }, is_refused);
+  };
+  EXPECT_THAT([&] { db.update(act); }, is_refused);
+  std::vector<Ticket> tickets;
+  EXPECT_THAT(
+      [&] {
+        db.update_many(
+            2, [](Transaction&, size_t) {}, tickets);
+      },
+      is_refused);
+  EXPECT_TRUE(tickets.empty());
+  const auto second_writes = [&](Transaction& writes, size_t index) {
+    if (index == 1) writes.put(table, "k", "v");
+  };
+  caught([&] { db.update_many(2, second_writes, tickets); }, Errc::busy, Errc::outcome_unknown);
+  for (const Ticket ticket : tickets) EXPECT_FALSE(db.poll(ticket));
+  a().confirm_all();
 }
 
 TEST_F(Nodes, TheLatestStateSettlesACommitInDoubtEvenDuringABan) {

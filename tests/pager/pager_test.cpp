@@ -169,7 +169,7 @@ TEST_F(PagerTest, ACloseWithNoTimeStillSavesDeferredCommitsAndAShortBacklog) {
     _exit(1);
   });
   child.join();
-  ASSERT_TRUE(pager->outcomes().defer({number_of(pager->ordered())}));
+  ASSERT_TRUE(pager->outcomes().defer({number_of(pager->ordered())}, 0));
   pager.reset();
 
   std::filesystem::remove(path_ + "-commits");
