@@ -9,8 +9,10 @@ namespace wharf::cluster {
 namespace {
 
 constexpr Time status_wait_max = std::chrono::seconds(2);
+constexpr Time election_wait = std::chrono::seconds(3);
 
 std::string text_of_answer(const std::string& answer) {
+  if (answer.starts_with(order::in_doubt)) throw Error(Errc::outcome_unknown, printable(answer.substr(1)));
   if (!answer.starts_with(order::done)) throw Refused(printable(answer.substr(1)));
   return answer.substr(1);
 }
@@ -43,25 +45,41 @@ bool is_led_by(const Record& record, const Name& name) {
   return record.opener == name && record.opened.epoch == record.epoch;
 }
 
+// This host may only be cut off from the others. If they can elect a primary, etcd shows it.
+void check_nobody_is_elected(const Target& target, const Enrolment& enrolment) {
+  Etcd etcd = enrolment.client();
+  if (!etcd.find()) return;
+  etcd.update([](Record& record) {
+    if (!record.primary.empty()) record.raise_epoch();
+  });
+  const auto elects = [](const Record& record) { return !record.primary.empty(); };
+  if (await_record({target.database, election_wait}, etcd, elects))
+    throw Refused("the cluster can still elect a primary, and lose nothing; use `wharf cluster switch`");
+}
+
 std::string promote_through_etcd(const Target& target, const Enrolment& enrolment) {
   const HostReport report = report_on(target, 0);
   if (report.relay != "running")
     throw Refused("this host's relay must be running, so that it can tell whether there is still a primary");
-  if (report.primary.state == "following")
+  if (report.primary.state != "away" && report.role != "primary")
     throw Refused("the primary '" + report.primary.name + "' is still there; use `wharf cluster switch`");
   if (!std::filesystem::exists(target.database) || glance_at_member(target.database).is_half_copied)
     fail(Errc::invalid_argument, target.database.string(),
          "has no whole copy, so it cannot become the primary");
+  check_nobody_is_elected(target, enrolment);
   seize(enrolment, glance_at_member(target.database).epoch);
   const std::string done = "This host is the cluster's only member now. ";
   Etcd etcd = enrolment.client();
   if (await_record(target, etcd, [&](const Record& record) { return is_led_by(record, enrolment.name); }))
-    return done + "It is the primary. Restart the others' relays to have them join.";
+    return done +
+           "It is the primary, and takes commits once a second host has joined. Restart the others' relays, "
+           "or run `wharf cluster leave` to go on alone.";
   return done + "Start its relay anew to make it the primary, and then the others'.";
 }
 
 // Has the relay do it or, if there is none, takes its place and calls `work`.
-std::string carry_out(const Target& target, const char* request, std::string (RealEngine::*work)()) {
+std::string carry_out(const Target& target, const char* request,
+                      const std::function<std::string(const Home&, RealEngine&)>& work) {
   const std::string path = target.database;
   Home home(target.database);
   const DeskAnswer answer = ask_relay(home, request, target.timeout);
@@ -72,7 +90,7 @@ std::string carry_out(const Target& target, const char* request, std::string (Re
   glance_at_member(target.database);
   if (!home.try_lock()) fail(Errc::busy, path, "its relay is starting or stopping; try again");
   RealEngine engine(home.database(), home.directory());
-  return std::invoke(work, engine);
+  return work(home, engine);
 }
 
 }  // namespace
@@ -83,12 +101,13 @@ std::string init_cluster(const Target& target, const std::string& key_file, cons
   if (std::filesystem::exists(key_file))
     throw Refused(key_file +
                   " exists, and was left untouched; name a new file, or leave out --key-out to use that key");
-  Database database = Database::open(target.database, {.timeout = target.timeout});
-  if (glance_at(database).is_member) fail(Errc::invalid_argument, path, "is in a cluster already");
   Home home(target.database);
+  Database database = Database::open(home.database(), {.timeout = target.timeout});
+  if (glance_at(database).is_member) fail(Errc::invalid_argument, path, "is in a cluster already");
   if (!home.try_lock()) fail(Errc::busy, path, "has a relay, or another command is at work on it");
   const Enrolment enrolment{etcd, glance_at(database).database};
-  if (!etcd.endpoints.empty() && enrolment.client().find())
+  std::optional<Etcd> client;
+  if (!etcd.endpoints.empty() && client.emplace(etcd, enrolment.database).find())
     throw Refused(
         "etcd has a cluster for this database already. To join it, start wharf-relay with --etcd. If it "
         "has ended, delete the key /wharf/" +
@@ -98,11 +117,22 @@ std::string init_cluster(const Target& target, const std::string& key_file, cons
   for (const auto& [name, address] : home.standbys()) home.remove_standby(name);
   RealEngine engine(home.database(), home.directory());
   engine.found();
+  home.claim_name();
   const std::string next = "Start wharf-relay beside it, and then on each standby's host.";
-  if (etcd.endpoints.empty()) return path + " is a primary now. " + next;
+  if (!client) return path + " is a primary now. " + next;
   note_founder(home, engine.last().epoch);
   engine.join_quorum(enrolment.database);
-  return path + " is a primary now, but answers only while its relay runs. " + next;
+  try {
+    reserve_record(*client, engine.last());
+  } catch (const Refused& refused) {
+    fail(Errc::outcome_unknown, path,
+         "is in a cluster now, which etcd may not list until wharf-relay has started: ", refused.what());
+  }
+  forget_founder(home);
+  return path +
+         " is a primary now, but answers only while its relay runs, and takes commits once a second host has "
+         "a copy. " +
+         next;
 }
 
 HostReport report_on(const Target& target, double lag_seconds_max) {
@@ -118,6 +148,7 @@ HostReport report_on(const Target& target, double lag_seconds_max) {
     report.quorum = glance.by_quorum;
     report.epoch = glance.epoch;
     report.commit = glance.commit;
+    report.stored = glance.stored;
     if (glance.confirms_alone) {
       report.role = "primary";
       for (const auto& [name, address] : home.standbys())
@@ -130,11 +161,12 @@ HostReport report_on(const Target& target, double lag_seconds_max) {
 
 std::string promote(const Target& target) {
   if (const auto enrolment = enrolment_of(target)) return promote_through_etcd(target, *enrolment);
-  return carry_out(target, order::promote, &RealEngine::promote);
+  return carry_out(target, order::promote, promote_host);
 }
 
 std::string demote(const Target& target) {
-  return carry_out(target, order::demote, &RealEngine::stop_writers);
+  return carry_out(target, order::demote,
+                   [](const Home& /*home*/, RealEngine& engine) { return engine.stop_writers(); });
 }
 
 std::string remove_member(const Target& target, const Name& name) {
@@ -144,8 +176,10 @@ std::string remove_member(const Target& target, const Name& name) {
     if (!await_record(target, etcd, [&](const Record& record) { return !record.members.contains(name); }))
       fail(Errc::busy, target.database.string(), "'", name,
            "' is marked to leave, and will once the others have a quorum");
-    return "'" + name +
-           "' has left the cluster. Stop its relay, which would join again if it were restarted.";
+    return "'" + name + "' has left the cluster. Stop its relay." +
+           (etcd.read().record.voters.size() > 1
+                ? ""
+                : " The last voter takes no commits until another joins, or it runs `wharf cluster leave`.");
   }
   const HostReport report = report_on(target, 0);
   if (report.role != "primary") throw Refused("this host is not the primary; remove the standby there");
@@ -181,7 +215,7 @@ std::string leave_cluster(const Target& target) {
   if (glance.confirms_alone || is_founder(home, glance.epoch)) enrolment.reset();  // etcd has not listed it
   if (enrolment) {
     const Record record = enrolment->client().read().record;
-    if (record.members.size() != 1 || !record.members.contains(enrolment->name))
+    if (!is_reserved(record) && (record.members.size() != 1 || !record.members.contains(enrolment->name)))
       throw Refused("only a cluster's last member can leave it so; remove the others first");
   }
   if (!home.try_lock()) fail(Errc::busy, target.database.string(), "has a relay; stop that first");

@@ -66,7 +66,14 @@ std::optional<CopyPart> CopyServer::read_ahead(const Name& standby) {
 void CopyServer::begin(const Name& standby, Client& client, const CopyWish& wish, size_t bytes_max) {
   const replica::CopyBasis basis = basis_of(wish);
   const bool has_database = basis.own != replica::CopyPoint();
-  if (has_database && !holds(basis.own)) throw Parted(point_of(basis.own.place));
+  const Fate fate = has_database ? fate_of(basis.own) : Fate::confirmed;
+  // To count it as held could overwrite the only copy of a confirmed commit.
+  if (fate == Fate::unknown) {
+    throw Refused("it no longer knows whether it has " + to_string(point_of(basis.own.place)) +
+                  ", which is the standby's last. If that standby was never the primary, or ahead of this "
+                  "one, give it an empty folder");
+  }
+  if (fate != Fate::confirmed) throw Parted(point_of(basis.own.place));
 
   client.copy.reset();
   client.needs_log_after = replica_.confirmed().number;
@@ -89,9 +96,9 @@ void CopyServer::begin(const Name& standby, Client& client, const CopyWish& wish
   client.copy.emplace(std::move(sender), since, bytes_max, bytes_per_second_, ring_);
 }
 
-bool CopyServer::holds(const replica::CopyPoint& point) {
+Fate CopyServer::fate_of(const replica::CopyPoint& point) {
   const auto find = [&](const History& history) { return history.find({point.tag, point.place.number}); };
-  return pager_.ask_history(find).fate == Fate::confirmed;
+  return pager_.ask_history(find).fate;
 }
 
 // A position before which no later commit has changed a page.
@@ -103,7 +110,7 @@ std::optional<LogPosition> CopyServer::position_by(const replica::CopyPoint& poi
 // The log is held until the standby is no further behind than the commits of one such call.
 void CopyServer::tend(const Status& status) {
   const Time now = time_now();
-  if (status.role != Role::primary) clients_.clear();
+  if (status.role != Role::primary && status.role != Role::opening) clients_.clear();
   for (auto& [name, client] : clients_) {
     const auto found = status.standbys.find(name);
     const uint64_t synced = found == status.standbys.end() ? 0 : found->second.synced;

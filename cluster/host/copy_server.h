@@ -39,7 +39,8 @@ class CopyServer {
   };
 
   void begin(const Name& standby, Client& client, const CopyWish& wish, size_t bytes_max);
-  bool holds(const replica::CopyPoint& point);
+  Fate fate_of(const replica::CopyPoint& point);
+  bool holds(const replica::CopyPoint& point) { return fate_of(point) == Fate::confirmed; }
   std::optional<LogPosition> position_by(const replica::CopyPoint& point);
   void hold_log();
   void add_landmark();

@@ -7,12 +7,15 @@ namespace {
 
 constexpr const char* file_name = "etcd";
 constexpr const char* founder_file_name = "founder";
+constexpr const char* unnamed_founder = "-founder";  // until its relay has given it a name
 
 // Epochs and sessions go on rising, so that no host takes the change for a loss of etcd's data.
 Record alone_after(const Record& old, const Enrolment& enrolment, const Point& last) {
   Record record = Record::found(enrolment.name, enrolment.address, last);
   record.epoch = std::max(record.epoch, old.epoch + 1);
   record.sessions = old.sessions;
+  record.removed = old.removed;
+  record.removed.erase(enrolment.name);
   return record;
 }
 
@@ -41,7 +44,7 @@ void Enrolment::write(const Home& home) const {
     if (line.find('\n') != std::string::npos) throw Refused("an option for etcd has a line break in it");
     text += line + "\n";
   }
-  if (home.read(file_name) != text) home.replace(file_name, text);
+  home.replace(file_name, text);
 }
 
 void Enrolment::forget(const Home& home) {
@@ -56,6 +59,18 @@ bool is_founder(const Home& home, uint64_t last_epoch) {
   return home.read(founder_file_name) == std::to_string(last_epoch);
 }
 
+void forget_founder(const Home& home) {
+  home.remove(founder_file_name);
+}
+
+void reserve_record(Etcd& etcd, const Point& last) {
+  etcd.create(Record::found(unnamed_founder, "", last));
+}
+
+bool is_reserved(const Record& record) {
+  return record.voters.contains(unnamed_founder);
+}
+
 // A founder whose folder was put back finds that the cluster has gone on, and joins it like any host with an old disk.
 void enrol(const Home& home, const Enrolment& enrolment, Duty duty, const Point& last) {
   Etcd etcd = enrolment.client();
@@ -63,19 +78,28 @@ void enrol(const Home& home, const Enrolment& enrolment, Duty duty, const Point&
   if (is_founder(home, last.epoch)) {
     const std::optional<StoredRecord> stored = etcd.find();
     if (!stored) {
-      if (duty != Duty::vote) throw Refused("the first member of a cluster must vote");
-      etcd.create(Record::found(name, enrolment.address, last));
+      reserve_record(etcd, last);
     } else if (stored->record.opened != last && stored->record.opened.epoch <= last.epoch) {
       throw Refused(
           "this host was a primary by itself, and etcd has another's cluster for its database. To have it "
-          "join "
-          "that, give it an empty folder");
+          "join that, give it an empty folder");
     }
   }
-  home.remove(founder_file_name);
+  forget_founder(home);
   etcd.update([&](Record& record) {
-    record.members.contains(name) ? record.move(name, enrolment.address, duty)
-                                  : record.add(name, enrolment.address, duty);
+    if (is_reserved(record)) {
+      if (record.opened != last) throw Refused("the relay of the cluster's first host has not started yet");
+      if (duty != Duty::vote) throw Refused("the first member of a cluster must vote");
+      const uint64_t sessions = record.sessions;
+      record = Record::found(name, enrolment.address, last);
+      record.sessions = sessions;
+    } else if (record.members.contains(name)) {
+      record.move(name, enrolment.address, duty);
+    } else if (record.removed.contains(name) && last != Point()) {
+      throw Refused("'" + name + "' was removed from the cluster. To add it again, give it an empty folder");
+    } else {
+      record.add(name, enrolment.address, duty);
+    }
   });
 }
 

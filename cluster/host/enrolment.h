@@ -24,6 +24,11 @@ struct Enrolment {
 // A primary that confirms alone notes that it is to found the cluster, since its files are about to stop showing that.
 void note_founder(const Home& home, uint64_t own_epoch);
 bool is_founder(const Home& home, uint64_t last_epoch);
+void forget_founder(const Home& home);
+
+// Stores a record that only a host whose log ends at `last` can take up. From then on no relay need believe an etcd that has none.
+void reserve_record(Etcd& etcd, const Point& last);
+bool is_reserved(const Record& record);
 
 // Makes sure that etcd lists this host, whose log ends at `last`. Throws Refused, and may then be called again.
 void enrol(const Home& home, const Enrolment& enrolment, Duty duty, const Point& last);

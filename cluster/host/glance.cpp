@@ -20,7 +20,8 @@ Glance glance_at(Database& database) {
           .is_half_copied = node.settings.has(NodeSettings::copying),
           .database = concat(std::hex, std::setfill('0'), std::setw(16), region.header().database_id),
           .epoch = node.settings.is_rewriting() ? 0 : node.epoch,
-          .commit = confirmed(region).commit};
+          .commit = confirmed(region).commit,
+          .stored = node.settings.has(NodeSettings::copying) ? 0 : region->log.indexed.point().commit};
 }
 
 Glance glance_at(const std::filesystem::path& path) {

@@ -16,6 +16,7 @@ struct Glance {
   std::string database;  // its id
   uint64_t epoch = 0;
   uint64_t commit = 0;
+  uint64_t stored = 0;  // the last commit, confirmed or not, which is of that epoch
 };
 
 Glance glance_at(Database& database);

@@ -7,7 +7,8 @@
 
 #include <array>
 
-#include "platform/path.h"
+#include "files/quorum_file.h"
+#include "platform/output.h"
 #include "protocol/record.h"
 
 namespace wharf::cluster {
@@ -22,16 +23,8 @@ std::string standby_file(const Name& name) {
   return std::string(standby_prefix) + name;
 }
 
-// A file that was cut to nothing first would be flushed when it is closed.
-Descriptor write_file(const fs::path& path, std::string_view bytes) {
-  const std::string attempt = "write " + path.string();
-  Descriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0644), attempt);
-  errno = ENOSPC;  // what a short write means
-  if (write(file.number(), bytes.data(), bytes.size()) != std::ssize(bytes) ||
-      ftruncate(file.number(), std::ssize(bytes)) != 0)
-    refuse_with_errno(attempt);
-  return file;
-}
+// Others may pass through it to the socket. They cannot open it, and so cannot lock it.
+constexpr mode_t directory_mode = 0711;
 
 void check_is_own(const fs::path& path, const struct stat& status) {
   if (status.st_uid != geteuid())
@@ -42,15 +35,23 @@ void check_is_own(const fs::path& path, const struct stat& status) {
 }  // namespace
 
 Home::Home(const fs::path& database)
-    : database_(fs::weakly_canonical(fs::absolute(database))),
-      directory_(database_.parent_path() / ("." + database_.filename().string() + "-relay")) {}
+    : database_(platform::resolve_source(database).text()),
+      directory_(relay_directory_of(database_.string()).text()) {
+  // A stranger's could name another etcd, or answer in the relay's place.
+  struct stat own {
+  }, around{}, main{};
+  if (lstat(directory_.c_str(), &own) == 0 && own.st_uid != 0 &&
+      stat(database_.parent_path().c_str(), &around) == 0 && (around.st_mode & S_ISVTX) != 0 &&
+      stat(database_.c_str(), &main) == 0 && main.st_uid != own.st_uid)
+    check_is_own(directory_, own);
+}
 
 // Whoever owns the directory could steer the relay's writes elsewhere, or put pages into a copy.
 bool Home::try_lock() {
   struct stat status {};
   // One of root's would keep out the relay that the database's owner starts later.
   if (geteuid() == 0 && stat(database_.c_str(), &status) == 0) check_is_own(database_, status);
-  if (mkdir(directory_.c_str(), 0755) == 0) {
+  if (mkdir(directory_.c_str(), directory_mode) == 0) {
     platform::sync_directory_of(directory_.string());
   } else if (errno != EEXIST) {
     refuse_with_errno("make " + directory_.string());
@@ -58,11 +59,14 @@ bool Home::try_lock() {
   Descriptor directory(open(directory_.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC),
                        "open " + directory_.string());
   if (fstat(directory.number(), &status) != 0) refuse_with_errno("look at " + directory_.string());
+  check_is_own(directory_, status);
+  if ((status.st_mode & ACCESSPERMS) != directory_mode &&
+      fchmod(directory.number(), directory_mode | (status.st_mode & S_ISGID)) != 0)
+    refuse_with_errno("set the mode of " + directory_.string());
   if (flock(directory.number(), LOCK_EX | LOCK_NB) != 0) {
     if (errno == EWOULDBLOCK) return false;
     refuse_with_errno("lock " + directory_.string());
   }
-  check_is_own(directory_, status);
   lock_.emplace(std::move(directory));
   return true;
 }
@@ -81,12 +85,23 @@ std::optional<std::string> Home::read(const std::string& name) const {
   return bytes;
 }
 
+// The notes are private, since a URL of etcd may have a password in it.
 void Home::replace(const std::string& name, std::string_view bytes) const {
-  const fs::path path = directory_ / name;
-  const fs::path partial = directory_ / ("new-" + name);
-  if (fsync(write_file(partial, bytes).number()) != 0 || rename(partial.c_str(), path.c_str()) != 0 ||
-      fsync(lock_.value().number()) != 0)
-    refuse_with_errno("write " + path.string());
+  const std::string path = directory_ / name;
+  const std::string partial = directory_ / ("new-" + name);
+  const auto old = platform::File::open_found(path, platform::Access::read);
+  if (old && old->status().is_private && read(name) == bytes) return;
+  platform::remove_file(partial);  // or else the creation fails
+  const std::optional<platform::File> file = platform::File::create_for(path, partial, {});
+  if (!file) throw Refused("cannot create " + partial);
+  file->write(0, bytes);
+  file->sync();
+  platform::rename_file(partial, path);
+  file->sync_directory(path);
+}
+
+void Home::claim_name() const {
+  replace(host_file_name, "");
 }
 
 bool Home::remove(const std::string& name) const {
@@ -106,13 +121,13 @@ std::map<Name, std::string> Home::standbys() const {
     const std::string file = entry.path().filename();
     if (file.starts_with(standby_prefix)) found[file.substr(standby_prefix.size())] = read(file).value_or("");
   }
-  if (error && error != std::errc::no_such_file_or_directory)
+  if (error && error != std::errc::no_such_file_or_directory && error != std::errc::permission_denied)
     throw Refused("cannot list " + directory_.string() + ": " + error.message());
   return found;
 }
 
 void Home::add_standby(const Name& name, const std::string& address) const {
-  if (read(standby_file(name)) != address) replace(standby_file(name), address);
+  replace(standby_file(name), address);
 }
 
 bool Home::remove_standby(const Name& name) const {

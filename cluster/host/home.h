@@ -9,7 +9,7 @@
 
 namespace wharf::cluster {
 
-// Everything here throws Refused, or Error if a directory cannot be synced.
+// Everything here throws Refused or Error.
 class Home {
  public:
   // The database need not exist.
@@ -21,12 +21,14 @@ class Home {
   // Makes the directory if need be. False if a relay, or a command in its place, has the database. The lock lasts as
   // long as this object.
   [[nodiscard]] bool try_lock();
+  // From now on no program creates a database at that name.
+  void claim_name() const;
 
   std::optional<std::string> read(const std::string& name) const;
   void replace(const std::string& name, std::string_view bytes) const;  // in one durable step
   bool remove(const std::string& name) const;                           // durably. False if there was none
 
-  // Each standby's address, by its name.
+  // Each standby's address, by its name. Only the relay's user is shown any.
   std::map<Name, std::string> standbys() const;
   void add_standby(const Name& name, const std::string& address) const;
   bool remove_standby(const Name& name) const;

@@ -17,7 +17,9 @@ bool may_have_record(const EtcdOptions& etcd, const RelayOptions& options) try {
   return true;
 }
 
-std::optional<Greeting> greet(const RelayOptions& options, const std::string& address) {
+enum class Purpose { find_quorum, find_twin, found_quorum };
+
+std::optional<Greeting> greet(const RelayOptions& options, const std::string& address, Purpose purpose) {
   std::signal(SIGPIPE, SIG_IGN);
   const TlsContext tls(read_key_file(options.key_file));
   const Greeting ours{.database = options.database,
@@ -28,7 +30,7 @@ std::optional<Greeting> greet(const RelayOptions& options, const std::string& ad
   Dialer dialer;
   std::optional<Connection> connection;
   std::string failure = "it did not greet in time";
-  for (const Time end = steady_now() + greeting_wait_max; steady_now() < end;
+  for (Time end = steady_now() + greeting_wait_max; steady_now() < end;
        std::this_thread::sleep_for(options.settings.tick())) {
     try {
       if (connection) {
@@ -38,11 +40,20 @@ std::optional<Greeting> greet(const RelayOptions& options, const std::string& ad
       }
     } catch (const Refused& refused) {
       failure = refused.what();
+      // Commits wait meanwhile, and most hosts of a new cluster are not up yet.
+      if (purpose == Purpose::found_quorum) end = std::min(end, steady_now() + options.settings.heartbeat);
+      if (purpose == Purpose::find_twin && failure.starts_with(lacks_the_key))
+        throw Refused(failure.insert(0, address + ": "));
       connection.reset();  // the name may stand for another place too
     }
   }
   options.log(printable("no link to " + address + ": " + failure));
   return std::nullopt;
+}
+
+std::optional<Greeting> greet_other(const RelayOptions& options, const std::string& address,
+                                    Purpose purpose) {
+  return address == options.address ? std::nullopt : greet(options, address, purpose);
 }
 
 }  // namespace
@@ -61,15 +72,24 @@ bool shows_quorum(const RelayOptions& options, const Greeting& greeting) {
 }
 
 bool finds_twin(const RelayOptions& options, const std::string& address) {
-  const std::optional<Greeting> theirs = greet(options, address);
+  const std::optional<Greeting> theirs = greet(options, address, Purpose::find_twin);
   return theirs && theirs->from == options.name && !theirs->etcd.empty();
+}
+
+void check_no_peer_has_a_quorum(const RelayOptions& options) {
+  for (const std::string& address : options.join) {
+    const std::optional<Greeting> theirs = greet_other(options, address, Purpose::found_quorum);
+    if (theirs && !theirs->etcd.empty())
+      throw Refused(
+          "'" + theirs->from +
+          "' is in a quorum of this database, which etcd does not list; if that has ended, stop its relay");
+  }
 }
 
 bool finds_quorum(const RelayOptions& options) {
   if (!options.etcd.endpoints.empty()) return Etcd(options.etcd, options.database).find().has_value();
   return std::ranges::any_of(options.join, [&](const std::string& address) {
-    const std::optional<Greeting> theirs =
-        address == options.address ? std::nullopt : greet(options, address);
+    const std::optional<Greeting> theirs = greet_other(options, address, Purpose::find_quorum);
     return theirs && shows_quorum(options, *theirs);
   });
 }

@@ -13,7 +13,9 @@ std::vector<std::string> etcd_urls_of(const Greeting& greeting);
 bool shows_quorum(const RelayOptions& options, const Greeting& greeting);
 // Asks etcd, or else each address that there is to join, and waits for the answers. Throws Refused.
 bool finds_quorum(const RelayOptions& options);
-// Whether a relay with this one's name answers at another address.
+// Before a quorum is founded. Throws Refused if a host that there is to join is in one, of which etcd has lost the record.
+void check_no_peer_has_a_quorum(const RelayOptions& options);
+// Whether a relay with this one's name answers at another address. Throws Refused if one there has another key.
 bool finds_twin(const RelayOptions& options, const std::string& address);
 
 }  // namespace wharf::cluster

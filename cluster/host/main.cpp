@@ -30,7 +30,7 @@ Exit codes:
 
 constexpr const char* relay_examples = R"(Examples:
   wharf-relay yard.db --archive /backups/yard                         (needs no cluster)
-  wharf cluster init yard.db --key-out yard.key
+  wharf cluster init yard.db --key-out yard.key --lagging
   wharf-relay yard.db --key yard.key --listen a:7420                  (on the primary's host)
   wharf-relay yard.db --key yard.key --listen b:7420 --join a:7420    (on a standby's: copies, then follows)
 It runs until SIGTERM or Ctrl-C, and logs to standard error. docs/guide/archive.md and docs/guide/standbys.md are the guides.
@@ -196,11 +196,20 @@ class ClusterCommands {
     app.footer(exit_codes);
     app.require_subcommand(1);
 
-    CLI::App& init = add("init", "Make a database the primary of a new cluster",
-                         [this] { return init_cluster(target(), key_file_, etcd_); });
+    CLI::App& init = add("init", "Make a database the primary of a new cluster", [this] {
+      if (etcd_.endpoints.empty() && !may_lag_)
+        throw Refused(
+            "give --etcd for a quorum, which loses no confirmed commit with a host, or --lagging for "
+            "standbys that may lag");
+      return init_cluster(target(), key_file_, etcd_);
+    });
     init.add_option("--key-out", key_file_, "Write a new key to this file, for every relay's --key")
         ->type_name("FILE");
     add_etcd_options(init, etcd_);
+    init.add_flag(
+            "--lagging", may_lag_,
+            "Confirm commits on the primary alone. Those that no standby has yet are lost with its host")
+        ->excludes("--etcd");
     add_status(result);
     add("promote", "Make this standby the primary", [this] {
       if (!accepts_loss_)
@@ -233,7 +242,7 @@ class ClusterCommands {
   }
 
  private:
-  Target target() const { return {database_, time_of(timeout_seconds_)}; }
+  Target target() const { return {Home(database_).database(), time_of(timeout_seconds_)}; }
 
   CLI::App& add_bare(const std::string& name, const std::string& summary) {
     CLI::App& command = *app_.add_subcommand(name, summary);
@@ -276,6 +285,7 @@ class ClusterCommands {
   double timeout_seconds_ = 10;
   double lag_seconds_max_ = 10;
   bool accepts_loss_ = false;
+  bool may_lag_ = false;
 };
 
 int run(int argument_count, char** arguments) {

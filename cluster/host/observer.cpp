@@ -64,11 +64,13 @@ HostReport Observer::report(Time now) {
   look(now);
   const Status status = relay_.node().status();
   const Point confirmed = engine_.confirmed();
+  const Point last = engine_.last();
   HostReport report{.database = engine_.database_id(),
                     .role = status.role == Role::primary ? "primary" : "standby",
                     .relay = "running",
-                    .epoch = confirmed.epoch,
-                    .commit = confirmed.number};
+                    .epoch = last.epoch,
+                    .commit = confirmed.number,
+                    .stored = last.number};
   if (status.role == Role::primary) {
     describe_primary(status, now, report);
   } else {

@@ -63,7 +63,7 @@ void RealEngine::join_quorum(const std::string& database_id) {
   const char* const end = database_id.data() + database_id.size();
   if (database_id.empty() || std::from_chars(database_id.data(), end, id, 16).ptr != end)
     throw Refused("'" + database_id + "' is no database's id");
-  write_quorum_file(path_, replica_ ? &pager().files().main() : nullptr, id);
+  has_outer_quorum_file_ = write_quorum_file(path_, replica_ ? &pager().files().main() : nullptr, id);
   if (replica_) replica_->join_quorum();
   has_quorum_ = true;
 }
@@ -132,9 +132,18 @@ std::string RealEngine::promote() {
     fail(Errc::invalid_argument, path_, "has no whole copy, so it cannot become the primary");
   if (replica_->confirms_alone()) return "This host is the primary already.";
   const replica::Place last = replica_->last();
-  replica_->begin_epoch(last.epoch + 1, replica::Confirming::alone);
   receiver().discard();
   receiver_.reset();
+  // This host may have missed any number of promotions, so only a clock can put this one after them.
+  const auto milliseconds =
+      static_cast<uint64_t>(std::max<int64_t>(platform::file_time_now() / platform::millisecond, 0));
+  try {
+    replica_->begin_epoch(std::max(last.epoch + 1, milliseconds), replica::Confirming::alone);
+  } catch (const Error& error) {
+    if (!replica_->confirms_alone()) throw;
+    fail(Errc::outcome_unknown, path_,
+         "may be the primary now, so promote no other host; see `wharf cluster status`: ", error.what());
+  }
   return concat("This host is the primary now, with the commits up to ", last.number, ".");
 }
 
@@ -158,13 +167,16 @@ Point RealEngine::last() const {
   return allows_writes() ? confirmed() : point_of(replica_->last());
 }
 
-// Commit 0 stands for rows that are in no log, and a host with no database names it too. So that needs a copy.
+// Commit 0 stands for rows that are in no log, and a host with no database names it too. So that needs a copy. So does the commit at
+// which a lone database became a node: a bulk load changes pages with no commit, so other files that end there may lack them.
 Point RealEngine::kept() const {
   if (!has_history()) return {};
   const replica::Place kept = replica_->kept();
-  if (kept.number != 0) return point_of(kept);
-  if (!first_) {
-    for (const replica::Shipped& commit : replica_->read_commits(0, 1)) first_ = point_of(commit.place);
+  if (kept.number != 0 && kept.epoch != 0) return point_of(kept);
+  if (!first_ || first_->number <= kept.number) {
+    first_.reset();
+    for (const replica::Shipped& commit : replica_->read_commits(kept.number, 1))
+      first_ = point_of(commit.place);
   }
   return first_.value_or(point_of(replica_->kept()));
 }
@@ -181,7 +193,7 @@ Holds RealEngine::holds(const Point& point) const {
 std::vector<Commit> RealEngine::read_commits(uint64_t after, size_t bytes_max) const {
   std::vector<Commit> commits;
   const uint64_t end = last().number;
-  if (after == 0 || after >= end) return commits;
+  if (after == 0 || after >= end || after < kept().number) return commits;
   for (replica::Shipped& each : replica_->read_commits(after, bytes_max)) {
     if (each.place.number <= end) commits.push_back({point_of(each.place), std::move(each.bytes)});
   }

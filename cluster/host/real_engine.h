@@ -42,6 +42,7 @@ class RealEngine final : public Engine {
   void join_quorum(const std::string& database_id);
 
   bool has_quorum() const { return has_quorum_; }
+  bool has_outer_quorum_file() const { return has_outer_quorum_file_; }
   bool has_database() const { return replica_.has_value(); }
   Pager& pager() const;
   bool has_lost_database() const;                                  // since its file was moved or deleted
@@ -71,6 +72,7 @@ class RealEngine final : public Engine {
   Point begin_epoch(uint64_t epoch) override;
   void allow_writes(bool allowed) override;
   bool allows_writes() const override { return is_draining_ || (replica_ && replica_->confirms_alone()); }
+  void hold_writes() override { replica_.value().hold_writes(); }
   bool takes_writes() const override { return replica_ && replica_->takes_writes(); }
   void end_spare() override { end_spare_(); }
   std::optional<CopyPart> read_copy(const Name& standby, const CopyWish& wish, size_t bytes_max) override;
@@ -104,10 +106,11 @@ class RealEngine final : public Engine {
   std::optional<CopyServer> copies_;
   std::optional<Patrol> patrol_;
   mutable std::optional<replica::CopyReceiver> receiver_;  // made when it is first needed
-  mutable std::optional<Point> first_;                     // the first commit, while the log has all
+  mutable std::optional<Point> first_;  // the log's first commit, while the log reaches back before any epoch
   std::string database_id_;
   std::optional<uint64_t> log_keep_bytes_;
   bool has_quorum_ = false;
+  bool has_outer_quorum_file_ = false;
   bool is_draining_ = false;
   std::function<void()> end_spare_ = [] {};
   std::function<void()> ring_;

@@ -89,7 +89,10 @@ void judge(HostReport& report, double lag_seconds_max) {
   const auto is_up = [&](const StandbyReport& standby) {
     return standby.state == "following" && std::ranges::count(report.voters, standby.name) != 0;
   };
-  if (report.voters.size() == 1) report.problems.emplace_back("commits are confirmed by this host alone");
+  if (report.voters.size() == 1)
+    report.problems.emplace_back(
+        "the quorum is not in effect: this host is the only voter, and holds all commits until a second has "
+        "caught up");
   if (report.voters.size() > 1 &&
       std::ranges::count_if(report.standbys, is_up) <= std::ssize(report.voters) / 2)
     report.problems.emplace_back("the loss of one more voter would stop commits");
@@ -107,6 +110,8 @@ std::string as_text(const HostReport& report) {
   line("relay", report.name.empty() ? report.relay : fmt::format("{} at {}", report.name, report.address));
   line("database", report.database.empty() ? "not yet copied"
                                            : fmt::format("{}, at commit {}", report.database, report.commit));
+  if (!report.database.empty())
+    line("stored", fmt::format("epoch {}, commit {}", report.epoch, report.stored));
   if (!report.voters.empty()) line("voters", fmt::format("{}", fmt::join(report.voters, ", ")));
   if (!report.primary.name.empty())
     line("primary", fmt::format("{} at {}", report.primary.name, report.primary.address));
@@ -129,6 +134,7 @@ std::string as_json(const HostReport& report) {
                   {"voters", report.voters},
                   {"epoch", report.epoch},
                   {"commit", report.commit},
+                  {"stored", report.stored},
                   {"primary", report.role == "primary" ? Json() : standby_json(report.primary)},
                   {"standbys", standbys},
                   {"problems", report.problems}};
@@ -145,7 +151,8 @@ HostReport parse_report(const std::string& text) try {
                     json.at("quorum"),
                     json.at("voters").get<std::vector<Name>>(),
                     json.at("epoch"),
-                    json.at("commit")};
+                    json.at("commit"),
+                    json.value("stored", json.at("commit").get<uint64_t>())};
   if (!json.at("primary").is_null()) report.primary = parse_standby(json.at("primary"));
   for (const Json& standby : json.at("standbys")) report.standbys.push_back(parse_standby(standby));
   report.problems = json.at("problems").get<std::vector<std::string>>();

@@ -29,6 +29,8 @@ struct HostReport {
   std::vector<Name> voters;
   uint64_t epoch = 0;
   uint64_t commit = 0;
+  uint64_t stored =
+      0;  // the last commit in its log, which is of that epoch. Another host may have confirmed it
   StandbyReport primary;  // a standby's: the primary's name and address, and this host's state and lag
   std::vector<StandbyReport> standbys;  // a primary's
   std::vector<std::string> problems;

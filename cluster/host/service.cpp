@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "base/scope_exit.h"
+#include "files/quorum_file.h"
 #include "host/glance.h"
 #include "host/inquiry.h"
 
@@ -14,6 +15,8 @@ constexpr Time drain_max = std::chrono::seconds(5);
 constexpr Time watch_nap = std::chrono::milliseconds(100);
 constexpr Time lagging_batch_gap = std::chrono::milliseconds(1);
 constexpr Time enrol_gap = std::chrono::milliseconds(500);
+constexpr Time rival_patience = std::chrono::seconds(3);
+constexpr const char* predecessor_file_name = "predecessor";
 
 RelayOptions options_for_database(RelayOptions options, const std::string& database) {
   options.database = database;
@@ -68,6 +71,11 @@ Settings settings_for(Time silence, bool has_etcd) {
           .window_bytes = 8 << 20};
 }
 
+std::string promote_host(const Home& home, RealEngine& engine) {
+  if (!engine.allows_writes()) home.replace(predecessor_file_name, std::to_string(engine.last().epoch));
+  return engine.promote();
+}
+
 Service::Service(ServiceOptions options)
     : options_(std::move(options)),
       home_(locked_home(options_)),
@@ -76,6 +84,7 @@ Service::Service(ServiceOptions options)
       desk_(home_),
       observer_(home_, engine_, relay_),
       spare_(home_.database()) {
+  put_up_with([&] { home_.claim_name(); });
   engine_.end_spare_by([this] { spare_.end(); });
   EtcdOptions& etcd = options_.relay.etcd;
   const std::optional<Enrolment> saved = Enrolment::read(home_);
@@ -112,6 +121,8 @@ void Service::enrol_if_due(Time now) {
     if (other && finds_twin(options_for_database(options_.relay, enrolment_->database), *other))
       throw Refused(concat("the relay at ", *other, " already has the name '", options_.relay.name,
                            "'; stop that, or use --name"));
+  } else if (is_founder(home_, engine_.last().epoch)) {
+    check_no_peer_has_a_quorum(options_for_database(options_.relay, enrolment_->database));
   }
   enrol(home_, *enrolment_, options_.duty, engine_.last());
   relay_.use_etcd(enrolment_->etcd, settings_for(options_.silence, true));
@@ -126,11 +137,33 @@ void Service::yield_to_a_later_primary() {
     options_.relay.log("'" + rival->from + "' is in a quorum of this database, so this host joins that");
     return take_up_etcd(etcd_urls_of(*rival), engine_.database_id());
   }
-  if (rival->etcd.empty() && rival->epoch < engine_.last().epoch) return;  // it yields
-  if (!rival->etcd.empty() || rival->epoch == engine_.last().epoch)
+  if (!rival->etcd.empty())
     throw Refused("'" + rival->from + "' has a primary of its own; demote this host, or that primary");
+  if (outranks(*rival)) return;
   const ScopeExit stop([&]() noexcept { engine_.stop_leading(); });
-  options_.relay.log("'" + rival->from + "' was promoted later than this host. " + engine_.stop_writers());
+  options_.relay.log("'" + rival->from + "' is a primary too, and may have been promoted later. " +
+                     engine_.stop_writers());
+}
+
+// Epochs come from clocks, which may be wrong. So a host that has just returned goes on only if it knows that it took the rival's place.
+bool Service::outranks(const Greeting& rival) {
+  const Time now = steady_now();
+  if (now - std::exchange(rival_seen_at_, now) > rival_patience) rival_met_at_ = now;
+  const uint64_t epoch = engine_.last().epoch;
+  if (rival.epoch > epoch) return false;
+  if (rival.epoch < epoch && home_.read(predecessor_file_name) == std::to_string(rival.epoch)) return true;
+  return now >= is_new_until_ && (rival.epoch < epoch || now - rival_met_at_ < rival_patience);
+}
+
+void Service::tend_quorum_files() {
+  const Record* record = relay_.record();
+  if (record == nullptr || !engine_.has_database()) return;
+  if (record->removed.contains(options_.relay.name))
+    remove_outer_quorum_files(home_.database().string(), &engine_.pager().files().main());
+  if (!std::exchange(has_checked_quorum_files_, true) && !engine_.has_outer_quorum_file())
+    options_.relay.log(
+        "nothing outside the database's folder says that it is in a quorum; let this user write to "
+        "/var/lib/wharf");
 }
 
 void Service::run() {
@@ -163,6 +196,7 @@ void Service::run() {
     if (engine_.has_lost_database())
       throw Error(Errc::io, home_.database().string() + ": was moved or deleted, so its relay stops");
     put_up_with([&] { engine_.tend(relay_.node().status()); });
+    put_up_with([&] { tend_quorum_files(); });
   }
 }
 
@@ -218,7 +252,7 @@ HostReport Service::report() {
 std::string Service::answer(const std::string& request, bool is_trusted) try {
   if (request == order::status) return order::done + as_json(report());
   if (!is_trusted) throw Refused("only root and the relay's own user may change its role");
-  if (relay_.record() != nullptr)
+  if (relay_.record() != nullptr || engine_.has_quorum())
     throw Refused("etcd elects this cluster's primary; use `wharf cluster switch`");
   if (request == order::demote) return order::done + demote();
   if (request != order::promote) throw Refused("the relay does not know that command; restart it");
@@ -226,11 +260,19 @@ std::string Service::answer(const std::string& request, bool is_trusted) try {
   if (status.role == Role::standby && steady_now() - status.heard_at < options_.silence)
     throw Refused("the primary '" + status.primary +
                   "' is still there; run `wharf cluster demote` on it first");
-  std::string text = order::done + engine_.promote();
-  relay_.ring();
-  relay_.turn();
+  std::string text = order::done + promote_host(home_, engine_);
+  is_new_until_ = {};
+  try {
+    relay_.ring();
+    relay_.turn();
+  } catch (const std::exception&) {
+    failure_ = std::current_exception();  // which ends the relay, but the promotion stands
+  }
   return text;
 } catch (const std::runtime_error& error) {
+  const auto* own = dynamic_cast<const Error*>(&error);
+  if (own != nullptr && own->code() == Errc::outcome_unknown)
+    return order::in_doubt + std::string(error.what());
   return order::refused + std::string(error.what());
 }
 

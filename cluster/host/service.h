@@ -18,6 +18,9 @@ struct ServiceOptions {
 
 Settings settings_for(Time silence, bool has_etcd);
 
+// Makes the host the primary of standbys that may lag, and notes whose place it takes.
+std::string promote_host(const Home& home, RealEngine& engine);
+
 class Service {
  public:
   // Throws Refused or Error.
@@ -34,6 +37,8 @@ class Service {
   void take_up_etcd(const std::vector<std::string>& endpoints, const std::string& database);
   void enrol_if_due(Time now);
   void yield_to_a_later_primary();
+  bool outranks(const Greeting& rival);
+  void tend_quorum_files();
   std::string answer(const std::string& request, bool is_trusted);
   HostReport report();
   std::string demote();
@@ -50,6 +55,10 @@ class Service {
   std::mutex mutex_;            // for all of this object, while `run` runs
   std::exception_ptr failure_;  // of the thread that watches the engine
   Time enrol_at_{};
+  Time is_new_until_ = steady_now() + std::chrono::seconds(10);  // or until this relay promotes its host
+  Time rival_met_at_{};
+  Time rival_seen_at_{};
+  bool has_checked_quorum_files_ = false;
   std::string last_trouble_;
   Time trouble_at_{};
 };
@@ -62,6 +71,7 @@ inline constexpr const char* demote = "demote";
 // An answer starts with one of these.
 inline constexpr char done = '+';
 inline constexpr char refused = '-';
+inline constexpr char in_doubt = '?';
 }  // namespace order
 
 }  // namespace wharf::cluster

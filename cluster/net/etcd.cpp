@@ -101,7 +101,7 @@ Etcd::Etcd(EtcdOptions options, const std::string& database)
   if (options_.endpoints.empty()) throw Refused("no URL is given for etcd");
   for (const std::string& url : options_.endpoints) {
     if (!url.starts_with("http://") && !url.starts_with("https://"))
-      throw Refused("etcd's URL '" + url + "' starts with neither http:// nor https://");
+      throw Refused("etcd's URL '" + without_password(url) + "' starts with neither http:// nor https://");
     hosts_.emplace_back(url);
   }
   CURL* easy = easy_.get();
@@ -156,7 +156,7 @@ std::optional<EtcdAnswer> Etcd::take_answer() {
     const auto attempt =
         std::ranges::find(attempts_, done->easy_handle, [](const Attempt& each) { return each.easy.get(); });
     EtcdAnswer answer = answer_to(*attempt, done->data.result);
-    if (!answer.stored && !answer.is_absent && attempt != attempts_.begin()) continue;
+    if (!answer.stored && attempt != attempts_.begin()) continue;
     attempts_.clear();
     return answer;
   }
@@ -180,14 +180,20 @@ void Etcd::wait(std::span<pollfd> others, Time timeout) {
     others[index].revents = waits[index].revents == 0 ? short{0} : others[index].events;
 }
 
+// A member that was rebuilt may have come up empty, as a cluster of its own. So one endpoint's "absent" proves nothing.
 EtcdAnswer Etcd::ask_each() {
   std::string failures;
+  std::map<size_t, EtcdAnswer> absences;  // by endpoint
   for (size_t tried = 0; tried < options_.endpoints.size(); ++tried) {
+    const size_t asked = endpoint_;
     EtcdAnswer answer = ask(transaction_for({}, key_));
-    if (answer.stored || answer.is_absent) return answer;
+    if (answer.stored) return answer;
+    if (answer.is_absent) absences[asked] = answer;
     failures.append(tried == 0 ? "" : "; ").append(answer.failure);
   }
-  throw Refused(failures);
+  if (absences.size() < majority_of(options_.endpoints.size())) throw Refused(failures);
+  endpoint_ = absences.begin()->first;
+  return absences.begin()->second;
 }
 
 StoredRecord Etcd::read() {
@@ -236,11 +242,13 @@ bool Etcd::store(const Record& record, uint64_t revision) {
 
 EtcdAnswer Etcd::answer_to(const Attempt& attempt, CURLcode result) try {
   if (result != CURLE_OK) throw Refused(curl_easy_strerror(result));
-  endpoint_ = attempt.endpoint;
-  return parse_answer(attempt.reply, key_);
+  EtcdAnswer answer = parse_answer(attempt.reply, key_);
+  endpoint_ = answer.stored ? attempt.endpoint : attempt.endpoint + 1;
+  return answer;
 } catch (const Refused& refused) {
   endpoint_ = attempt.endpoint + 1;
-  return {.failure = "etcd at " + options_.endpoints[attempt.endpoint] + ": " + refused.what()};
+  return {.failure =
+              "etcd at " + without_password(options_.endpoints[attempt.endpoint]) + ": " + refused.what()};
 }
 
 }  // namespace wharf::cluster

@@ -25,7 +25,7 @@ Refused tls_failure() {
     case SSL_R_SSLV3_ALERT_ILLEGAL_PARAMETER:  // which of these two alerts says so depends on the peer's OpenSSL
     case SSL_R_TLSV1_ALERT_DECRYPT_ERROR:
     case SSL_R_CERTIFICATE_VERIFY_FAILED:
-      return Refused("it does not have this cluster's key" + detail);
+      return Refused(lacks_the_key + detail);
     case SSL_R_DECRYPTION_FAILED_OR_BAD_RECORD_MAC:
     case SSL_R_SSLV3_ALERT_BAD_RECORD_MAC:
       return Refused("bytes were damaged on the way" + detail);

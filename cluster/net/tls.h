@@ -12,6 +12,9 @@
 
 namespace wharf::cluster {
 
+// How the refusal of a peer with another key begins.
+inline constexpr const char* lacks_the_key = "it does not have this cluster's key";
+
 using Key = std::array<unsigned char, 32>;
 
 // A key file has 64 hexadecimal digits, and only its owner may read a new one. None is ever overwritten.

@@ -19,7 +19,8 @@ std::string part_of(const std::string& url, CURLUPart part) {
   char* text = nullptr;
   CURLUcode result = curl_url_set(parsed.get(), CURLUPART_URL, url.c_str(), 0);
   if (result == CURLUE_OK) result = curl_url_get(parsed.get(), part, &text, CURLU_DEFAULT_PORT);
-  if (result != CURLUE_OK) throw Refused("'" + url + "' is no URL: " + curl_url_strerror(result));
+  if (result != CURLUE_OK)
+    throw Refused("'" + without_password(url) + "' is no URL: " + curl_url_strerror(result));
   return std::unique_ptr<char, decltype(&curl_free)>(text, curl_free).get();
 }
 
@@ -35,6 +36,14 @@ std::string numbers_of(const std::vector<Endpoint>& endpoints) {
 }
 
 }  // namespace
+
+// It must serve a URL that libcurl cannot parse too.
+std::string without_password(const std::string& url) {
+  const size_t end = url.rfind('@');
+  if (end == std::string::npos) return url;
+  const size_t scheme = url.find("://");
+  return url.substr(0, scheme < end ? scheme + 3 : 0) + "***" + url.substr(end);
+}
 
 UrlHost::UrlHost(const std::string& url) {
   const std::string host = part_of(url, CURLUPART_HOST);

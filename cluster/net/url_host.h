@@ -9,6 +9,9 @@
 
 namespace wharf::cluster {
 
+// For messages.
+std::string without_password(const std::string& url);
+
 class UrlHost {
  public:
   using Clock = std::chrono::steady_clock;

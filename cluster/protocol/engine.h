@@ -44,6 +44,8 @@ class Engine {
   virtual Point begin_epoch(uint64_t epoch) = 0;
   // Once this has returned from forbidding them, no worker orders a commit, wherever it was paused.
   virtual void allow_writes(bool allowed) = 0;
+  // While writes are forbidden, and until the next call of allow_writes: has writers wait, instead of refusing them.
+  virtual void hold_writes() {}
   // Without etcd it is the operator who decides that, at any time.
   virtual bool allows_writes() const = 0;
   // Whether workers may order commits at this moment, whichever process has decided that.

@@ -53,6 +53,7 @@ void Leader::receive(const Name& from, const WantCopy& want) {
 }
 
 void Leader::step(const Context& context, const Links& links, bool is_recorded) {
+  prove_own_syncs(context);
   is_open_ = is_open_ || (is_recorded && quorum_has_first(context));
   await_round(reads_, context.engine.read_ticket());
   if (is_open_) context.engine.confirm(synced_by_quorum(context));
@@ -121,7 +122,22 @@ uint64_t Leader::reached_by_quorum(const Context& context, uint64_t own, uint64_
 }
 
 uint64_t Leader::synced_by_quorum(const Context& context) const {
-  return reached_by_quorum(context, context.engine.durable(), &Ack::synced);
+  return reached_by_quorum(context, own_syncs_.released(), &Ack::synced);
+}
+
+uint64_t Leader::answered_round(const Context& context) const {
+  return reached_by_quorum(context, std::numeric_limits<uint64_t>::max(), &Ack::round);
+}
+
+// An image of this machine may hold a standby's acknowledgement of a commit that is not yet synced here. Both hosts can lose that
+// commit in turn, and the image would then sync it and confirm it. So a sync counts only once a later round is answered.
+void Leader::prove_own_syncs(const Context& context) {
+  if (voters_.size() == 1) {
+    own_syncs_.add(context.engine.durable(), 0);
+  } else {
+    await_round(own_syncs_, context.engine.durable());
+  }
+  own_syncs_.reach(answered_round(context));
 }
 
 const Ack* Leader::recent_ack(const Context& context, const Name& name) const {
@@ -137,7 +153,7 @@ void Leader::await_round(ReadQueue& reads, uint64_t ticket) {
 }
 
 void Leader::release_reads(const Context& context) {
-  const uint64_t round = reached_by_quorum(context, std::numeric_limits<uint64_t>::max(), &Ack::round);
+  const uint64_t round = answered_round(context);
   reads_.reach(round);
   context.engine.release_reads(reads_.released());
   for (auto& [name, standby] : standbys_) standby.reads.reach(round);

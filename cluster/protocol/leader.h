@@ -72,6 +72,8 @@ class Leader {
   static void fit_window(const Context& context, Standby& standby, const Batch& arrived);
   uint64_t reached_by_quorum(const Context& context, uint64_t own, uint64_t Ack::*field) const;
   uint64_t synced_by_quorum(const Context& context) const;
+  uint64_t answered_round(const Context& context) const;
+  void prove_own_syncs(const Context& context);
   const Ack* recent_ack(const Context& context, const Name& name) const;
   void await_round(ReadQueue& reads, uint64_t ticket);
   void release_reads(const Context& context);
@@ -89,6 +91,7 @@ class Leader {
   uint64_t round_ = 0;  // counts the Appends sent
   uint64_t round_awaited_ = 1;
   ReadQueue reads_;
+  ReadQueue own_syncs_;  // whose tickets are the numbers of commits
   Time began_at_;
   Time healthy_at_;
   uint64_t durable_seen_ = 0;

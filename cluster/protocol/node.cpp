@@ -223,7 +223,7 @@ void Node::leave_session(const Context& context, const std::string& cause) {
 }
 
 void Node::end_session(const Context& context, const std::string& cause) {
-  allow_writes(false);
+  set_writes(Writes::forbidden);
   context.note("session " + std::to_string(session_.id) + " has ended: " + cause);
   session_ = {};
   links_.trust_until(0);
@@ -231,7 +231,7 @@ void Node::end_session(const Context& context, const std::string& cause) {
 
 void Node::promise(const Context& context, uint64_t epoch) {
   if (epoch <= session_.promise) return;
-  allow_writes(false);
+  set_writes(Writes::forbidden);
   session_ = {.id = session_.id,
               .sure = session_.sure,
               .promise = epoch,
@@ -262,11 +262,16 @@ void Node::lead(const Context& context) {
   } else if (!since) {
     since = context.now;
   }
-  allow_writes(!since || context.now - *since > settings_.silence);
+  // An only voter would confirm commits that rest on its own disk alone.
+  if (leader->voters().size() == 1 || (session_.plan && session_.plan->voters.size() == 1))
+    return set_writes(Writes::held);
+  set_writes(!since || context.now - *since > settings_.silence ? Writes::allowed : Writes::forbidden);
 }
 
-void Node::allow_writes(bool allowed) {
-  if (std::exchange(writes_allowed_, allowed) != allowed) engine_->allow_writes(allowed);
+void Node::set_writes(Writes writes) {
+  if (std::exchange(writes_, writes) == writes) return;
+  engine_->allow_writes(writes == Writes::allowed);
+  if (writes == Writes::held) engine_->hold_writes();
 }
 
 void Node::complain(const Context& context, const std::string& trouble) {

@@ -31,6 +31,8 @@ class Node final : public LinkedNode {
   const Record& record() const { return stored_.record; }
 
  private:
+  enum class Writes { forbidden, held, allowed };
+
   // What is forgotten when the node can no longer prove that it has forgotten nothing.
   struct Session {
     uint64_t id = 0;
@@ -62,7 +64,7 @@ class Node final : public LinkedNode {
   void end_session(const Context& context, const std::string& cause);
   void promise(const Context& context, uint64_t epoch);
   void lead(const Context& context);
-  void allow_writes(bool allowed);
+  void set_writes(Writes writes);
   void complain(const Context& context, const std::string& trouble);
 
   bool is_whole() const;
@@ -83,7 +85,7 @@ class Node final : public LinkedNode {
   Session session_;
   bool has_had_session_ = false;  // since when it may hear of an epoch sooner from a peer than from etcd
   bool has_history_ = false;
-  bool writes_allowed_ = false;
+  Writes writes_ = Writes::forbidden;
   uint64_t spares_beat_ = 0;  // which its own spare wants proven
   uint64_t beat_after_spares_ = 0;
   std::map<Name, uint64_t> spares_sessions_;  // of each voter that a commission has named

@@ -63,7 +63,9 @@ std::optional<Record> Node::propose_as_leader(const Context& context, const Lead
 
   const auto& plan = session_.plan;
   if (!plan) return std::nullopt;
-  if (!writes_allowed_ && leader.synced_by(plan->primary) < engine_->last().number) return std::nullopt;
+  if (plan->voters.size() == 1 && engine_->confirmed() != engine_->last()) return std::nullopt;
+  if (writes_ == Writes::forbidden && leader.synced_by(plan->primary) < engine_->last().number)
+    return std::nullopt;
   return changed(with_new_epoch(record()), [&](Record& next) {
     next.preferred = plan->primary;
     next.next_voters = plan->voters;

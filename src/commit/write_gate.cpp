@@ -15,10 +15,16 @@ constexpr uint64_t tail_share_max = 4;  // of the log's cap, which must have roo
 void WriteGate::await_open(Tenure began_in, const Deadline& deadline) const {
   const Bell bell(node_.role_bell);
   // The relay's clock may be ahead of ours, in another time namespace.
-  for (const platform::Nanos began = platform::now();;) {
+  for (platform::Nanos began = platform::now();;) {
     const uint32_t signal = bell.signal();
     if (admits(began_in)) return;
     const uint64_t gate = node_.gate.load();
+    if (gate == began_in * states + held) {
+      deadline.check(region_.path(), "a second host to join the quorum, which `wharf cluster status` shows");
+      bell.wait(signal, deadline.nap(short_ban));
+      began = platform::now();
+      continue;
+    }
     const platform::Nanos left =
         std::min(began, static_cast<platform::Nanos>(node_.banned_at.get())) + short_ban - platform::now();
     if (gate == began_in * states + open) continue;
@@ -50,9 +56,13 @@ void WriteGate::allow() const {
 
 // Its last caller may have died before the fence.
 void WriteGate::ban() const {
-  if (!is_open()) return fence_committers(region_);
+  if (!is_open() && node_.gate.load() % states != held) return fence_committers(region_);
   node_.banned_at.set(platform::now());
   set(tenure(), banned);
+}
+
+void WriteGate::hold() const {
+  set(tenure(), held);
 }
 
 void WriteGate::end_tenure() const {

@@ -23,17 +23,19 @@ class WriteGate {
   }  // more than banned
   bool admits(Tenure began_in) const { return !is_node(region_) || (is_open() && tenure() == began_in); }
   // Waits through a short ban. Errc::not_primary if the gate stays shut, or the tenure is another.
+  // While writes are held it waits until the deadline, and then gives Errc::busy.
   void await_open(Tenure began_in, const Deadline& deadline) const;
   // Whether writers should wait for the tail to be confirmed, because it is long or no quorum answers.
   bool is_tail_too_long() const;
 
   // For the relay.
   void allow() const;
-  void ban() const;  // for what may be a moment
+  void ban() const;   // for what may be a moment
+  void hold() const;  // on a quorum's primary, until a second host votes
   void end_tenure() const;
 
  private:
-  enum State : uint64_t { shut, open, banned, states };
+  enum State : uint64_t { shut, open, banned, held, states };
   void set(Tenure tenure, State state) const;
 
   const Log& log_;

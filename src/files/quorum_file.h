@@ -1,5 +1,7 @@
 // The *quorum file*, ".NAME-quorum", says that whatever has the name NAME is a member of a quorum. It stays when the database's
 // own files are replaced, and so tells files from before the quorum, which would answer by themselves, from a lone database.
+//
+// It has copies outside the database's folder, for when all of that is emptied or put back.
 #pragma once
 
 #include "platform/file.h"
@@ -8,14 +10,22 @@ namespace wharf {
 
 platform::Path quorum_file_path(const platform::Path& main);
 
+// The relay of any cluster keeps this file in its directory, even before it knows which database it is to copy.
+inline constexpr const char* host_file_name = "host";
+platform::Path relay_directory_of(const platform::Path& main);
+
+// Errc::not_found if that name has no database, and belongs to a cluster. An empty one would answer in the cluster's place.
+void check_may_create(const platform::Path& main);
+
 // Stands for the id in a file that this user may not read. To pass over that file would let old files answer.
 constexpr uint64_t unreadable_id = 0;
 
 // The id of the quorum's database, if that name has a quorum file. `file` is the main file, if there is one.
 std::optional<uint64_t> read_quorum_file(const platform::Path& main, const platform::File* file);
-// These are durable.
-void write_quorum_file(const platform::Path& main, const platform::File* file, uint64_t database_id);
+// These are durable. The first says whether it could put a copy outside the folder, which it tries once there is a main file.
+bool write_quorum_file(const platform::Path& main, const platform::File* file, uint64_t database_id);
 void remove_quorum_file(const platform::File& main);
+void remove_outer_quorum_files(const platform::Path& main, const platform::File* file);
 
 // `what` completes "NAME is the place of a quorum's member, and".
 [[noreturn]] void fail_in_quorums_place(Errc code, const platform::Path& main, std::string_view what);

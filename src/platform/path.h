@@ -64,6 +64,11 @@ std::optional<Path> hide_new_database(const Path& path, bool with_door);
 // `path` and `suffix`, with part of the name replaced by a hash if it would be too long.
 Path sibling_path(const Path& path, const std::string& suffix);
 
+// Nullopt unless a regular file has that name, and we may look at it.
+std::optional<uint64_t> size_of(const Path& path);
+// Whether it is another user's, in a directory such as /tmp, where anybody may have made it.
+bool may_be_a_strangers(const Path& path);
+
 // All the files in the directory that `path` is in.
 std::vector<Path> neighbours_of(const Path& path);
 

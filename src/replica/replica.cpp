@@ -291,6 +291,10 @@ void Replica::allow_writes(bool allowed) {
   });
 }
 
+void Replica::hold_writes() {
+  parts_->gate.hold();
+}
+
 bool Replica::takes_writes() const {
   return parts_->gate.is_open();
 }

@@ -104,6 +104,8 @@ class Replica {
   // Once this has returned from forbidding them, no worker orders a commit, wherever it was paused. Writers wait through
   // a short ban. A primary that confirmed alone stops doing so for good, and the call waits for a sync.
   void allow_writes(bool allowed);
+  // Writes must be forbidden already. Until the next call of allow_writes, writers wait for as long as they may.
+  void hold_writes();
   bool takes_writes() const;
   bool confirms_alone() const;
   // Forbids writes, and makes plain snapshots ask the relay for the latest commit, until the next promotion. It waits for a sync.

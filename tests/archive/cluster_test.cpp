@@ -17,7 +17,7 @@ TEST_F(ClusterArchive, GoesOnFromALoneDatabasesAndHasThePrimarysTimesThoughAStan
   write(5);
   take_base();
   std::vector<State> states{write(5)};
-  a_.expect_command({"init", "--key-out", key_}, 0, "is a primary now");
+  a_.expect_command({"init", "--lagging", "--key-out", key_}, 0, "is a primary now");
   b_.relay_options = {"--join", a_.address()};
   a_.start();
   b_.start();
@@ -38,7 +38,7 @@ TEST_F(ClusterArchive, GoesOnFromALoneDatabasesAndHasThePrimarysTimesThoughAStan
 
 TEST_F(ClusterArchive, HasTheGapThatANewStandbyLeftFilledByAHostThatKeptThoseCommits) {
   write(5);
-  a_.expect_command({"init", "--key-out", key_}, 0, "is a primary now");
+  a_.expect_command({"init", "--lagging", "--key-out", key_}, 0, "is a primary now");
   a_.start();
   const Relay primarys(path_, place_);
   await_archived();
@@ -61,7 +61,7 @@ TEST_F(ClusterArchive, ThatIsAnotherDatabasesStopsNoRelay) {
   create_small(other).table("rows");
   expect_command({"archive", "base", other, place_}, 0);
   write(5);
-  a_.expect_command({"init", "--key-out", key_}, 0, "is a primary now");
+  a_.expect_command({"init", "--lagging", "--key-out", key_}, 0, "is a primary now");
   a_.relay_options = {"--archive", "s4://mistyped"};
   EXPECT_EQ(a_.run_relay().status, 2);
 

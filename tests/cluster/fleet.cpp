@@ -5,6 +5,7 @@
 #include <fstream>
 #include <iostream>
 
+#include "files/quorum_file.h"
 #include "refusals.h"
 
 namespace wharf::cluster::test {
@@ -36,6 +37,7 @@ Finished run(const Words& words) {
 }
 
 Site::~Site() {
+  EXPECT_NO_THROW(remove_outer_quorum_files(path(), nullptr));
   if (testing::Test::HasFailure() || std::uncaught_exceptions() > 0 ||
       std::getenv("WHARF_SHOW_LOGS") != nullptr)
     std::cerr << "The log of " << name_ << ":\n" << file_text(directory_.file("log"));

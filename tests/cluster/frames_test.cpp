@@ -106,7 +106,7 @@ TEST(RecordJson, IsReadAsItWasStoredOrRefused) {
   const auto with = [&](const std::string& old, const char* changed) {
     return refusal_of([&] { decode_record(std::string(text).replace(text.find(old), old.size(), changed)); });
   };
-  EXPECT_THAT(with(R"("format":1)", R"("format":2)"), HasSubstr("format 2"));
+  EXPECT_THAT(with(R"("format":1)", R"("format":3)"), HasSubstr("format 3"));
   EXPECT_THAT(with("follow", "rest"), HasSubstr("unknown field or value"));
   EXPECT_THAT(with(R"(["a","b"])", R"(["a","q"])"), HasSubstr("not a member"));
   EXPECT_THAT(with(R"("epoch":7)", R"("epoch":4)"), HasSubstr("impossible"));

@@ -205,6 +205,26 @@ TEST_F(Protocol, ARestoredPrimarysLongerLogDoesNotWin) {
   EXPECT_THAT(a.notes, HasSubstr("rewinding"));
 }
 
+TEST_F(Protocol, ARestoredPrimaryConfirmsNothingOnAnAcknowledgementThatItRemembers) {
+  world.run_for(100ms);
+  const StandIn disk_of_a = a.engine;
+  const StandIn disk_of_b = b.engine;
+  c.deaf_to = {"a"};
+  a.disk_is_stalled = true;
+  ASSERT_FALSE(commits(a));
+  const Machine image = a;
+  world.replace_disk(a, disk_of_a);  // as a power cut does, since the commit was not synced
+  world.replace_disk(b, disk_of_b);
+  a.disk_is_stalled = false;
+  world.heal_network();
+  for (Host* host : {&a, &b}) world.start(*host);
+  expect_all_level();
+  const uint64_t acknowledged = a.commits_acknowledged;
+  world.restore(a, image);
+  world.run_for(500ms);
+  EXPECT_EQ(a.commits_acknowledged, acknowledged);
+}
+
 TEST_F(Protocol, ARestoredNodeDoesNotTakeTheOfficeThatItsSessionWonLater) {
   const Machine image = b;
   ASSERT_TRUE(commits(a, 5));

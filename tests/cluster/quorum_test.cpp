@@ -325,7 +325,7 @@ class OldFiles : public Quorum {
     keep("lone");
     a_.open().table("more");
     keep("just before init");
-    a_.expect_command({"init", "--key-out", key_}, 0, "is a primary now");
+    a_.expect_command({"init", "--lagging", "--key-out", key_}, 0, "is a primary now");
     keep("lagging");
     a_.relay_options.insert(a_.relay_options.end(), {"--etcd", url()});
     for (Site* host : hosts_) host->start();
@@ -443,7 +443,7 @@ TEST_F(Quorum, TheStatusTellsOfATwinAndOfAPrimaryThatCannotBeReplaced) {
 }
 
 TEST_F(Quorum, TakesOverFromLaggingStandbysAndEndsWithOneHostByForce) {
-  a_.expect_command({"init", "--key-out", key_}, 0, "is a primary now");
+  a_.expect_command({"init", "--lagging", "--key-out", key_}, 0, "is a primary now");
   for (Site* host : hosts_) host->start();
   for (Site* host : hosts_) host->await_status(0, "");
   a_.expect_command({"switch", "--to", "b"}, 2, "has no etcd");
@@ -461,8 +461,7 @@ TEST_F(Quorum, TakesOverFromLaggingStandbysAndEndsWithOneHostByForce) {
   survivor.await_status(1, "must reach etcd and another member");
   std::erase_if(clients_, [&](const auto& each) { return each.first != &survivor; });
   survivor.expect_command({"promote", "--accept-loss"}, 0, "It is the primary");
-  await_progress();
-  survivor.await_status(1, "confirmed by this host alone");
+  survivor.await_status(1, "this host is the only voter");
   check({&survivor});
   survivor.stop();
   survivor.expect_command({"leave"}, 0, "in no cluster");

@@ -39,7 +39,7 @@ class Standbys : public testing::Test {
  protected:
   Standbys() {
     workload_.write(primary_, 30);
-    a_.expect_command({"init", "--key-out", key_}, 0, "is a primary now");
+    a_.expect_command({"init", "--lagging", "--key-out", key_}, 0, "is a primary now");
     for (Site* host : {&a_, &b_, &c_})
       host->relay_options = {"--join", a_.address() + "," + b_.address(), "--join", c_.address()};
   }
@@ -316,7 +316,7 @@ TEST_F(Standbys, MistakesAreRefusedWithTheirCauses) {
     EXPECT_EQ(finished.status, status) << finished.output;
     EXPECT_THAT(finished.output, HasSubstr(says));
   };
-  a_.expect_command({"init"}, 2, "in a cluster already");
+  a_.expect_command({"init", "--lagging"}, 2, "in a cluster already");
   start_and_await({&b_});
   expect_end(a_, 4, "already has a relay");
   Site other("other", key_);
@@ -330,12 +330,13 @@ TEST_F(Standbys, MistakesAreRefusedWithTheirCauses) {
   other.kill();
 
   other.relay_options = {"--join", a_.address()};
+  fs::remove_all(other.home());  // beside which no database is created
   Database stranger = create_small(other.path());
   Workload own(3);
   own.write(stranger, 3);
   expect_end(other, 2, "is in no cluster");
-  other.expect_command({"init", "--key-out", key_}, 2, "left untouched");
-  other.expect_command({"init", "--key-out", directory_.file("wrong")}, 0, "");
+  other.expect_command({"init", "--lagging", "--key-out", key_}, 2, "left untouched");
+  other.expect_command({"init", "--lagging", "--key-out", directory_.file("wrong")}, 0, "");
   other.expect_command({"demote"}, 0, "");
   other.start();
   other.await_status(1, "it serves the database");

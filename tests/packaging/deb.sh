@@ -14,7 +14,7 @@ root/usr/bin/wharf export sql.db plain.db
 if [[ -e $build_folder/bin/wharf-relay ]]; then
   dpkg-deb --field packages/wharf-relay_*.deb Depends | grep libssl
   if dpkg-deb --field packages/wharf_*.deb Depends | grep -E 'libssl|libcurl'; then exit 1; fi
-  root/usr/bin/wharf cluster init yard.db --key-out yard.key
+  root/usr/bin/wharf cluster init yard.db --key-out yard.key --lagging
 fi
 if find root -name 'liblmdb*' | grep -v /wharf/lmdb/; then exit 1; fi
 build_and_test examples -DCMAKE_PREFIX_PATH="$work/root/usr" -DEXAMPLES_LIBRARY=wharf::shared

@@ -152,6 +152,21 @@ Path sibling_path(const Path& path, const std::string& suffix) {
   return path.with_name(concat(name.substr(0, NAME_MAX / 2), "-", checksum(name), suffix));
 }
 
+std::optional<uint64_t> size_of(const Path& path) {
+  const At at(path);
+  const std::optional<FileStatus> status = status_of(at.directory, at.name);
+  return status && status->regular ? std::optional(status->size) : std::nullopt;
+}
+
+bool may_be_a_strangers(const Path& path) {
+  const At at(path);
+  struct statx around {};
+  if (statx(at.directory, at.parent().c_str(), 0, STATX_MODE, &around) != 0)
+    fail_with(errno, path, "inspect its directory");
+  return (around.stx_mode & S_ISVTX) != 0 &&
+         status_of(at.directory, at.name).value_or(FileStatus{}).owner != geteuid();
+}
+
 std::vector<Path> neighbours_of(const Path& path) {
   const At at(path);
   const Uncancellable uncancellable;

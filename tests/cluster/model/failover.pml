@@ -7,7 +7,7 @@
  *   EPOCHS, COMMITS   how many there may be
  *   LOSSES            how often a node may forget what it had synced. The next does so only once the last is sure again
  *   MEMORY            0: it comes back with an earlier disk, or an empty one. 1: with an earlier disk and its memory,
- *                     and it counts as having forgotten from when that image was taken
+ *                     and nobody else forgets while its image is kept. 2: the same, but others may lose their disks meanwhile
  *   CHANGES           1: the voters may change in any election
  *   CLIENTS           1: there is a fresh reader. 2: there is a waiting committer
  *   BUG               plants one of the mistakes below
@@ -40,6 +40,7 @@
 #define GHOST_TAIL_WINS 24         /* a restored primary's longer log beats the one that it had sent */
 #define REACH 25                   /* no mistake: a commit succeeds after an undo, in the last epoch */
 #define REACH_AFTER_LOSS 26        /* no mistake: a node that forgot a commit is elected by a mere majority */
+#define NO_ROUND_AFTER_SYNC 27     /* a primary's own sync counts at once */
 
 #ifndef BUG
 #define BUG 0
@@ -57,7 +58,7 @@
 
 /* A commit is twice its epoch, plus 1 if it reuses a number. Its number is its place in the log. Comparing two
  * digests is comparing the logs up to there. A session is sure once it has `needs` commits, the last of this epoch. */
-typedef Node { byte log[L]; byte end, durable, confirmed, promise, role, needs, early; bit sure, ghost };
+typedef Node { byte log[L]; byte end, durable, confirmed, promise, role, needs, early, proven; bit sure, ghost };
 /* All that was ever sent in one epoch. */
 typedef Wire { byte log[L]; byte end, first, confirmed, voters; byte ack[3] };
 Node n[4];                                                     /* the last is an image of node `imaged` */
@@ -77,8 +78,10 @@ hidden byte one_history, nothing_lost, undo_is_possible, read_is_fresh, success_
 #define last_epoch(i) (n[i].end == 0 -> 1 : n[i].log[n[i].end - 1] / 2)
 #define rank(i) ((bug(LONGEST_LOG_WINS) -> 0 : last_epoch(i)) * 16 + n[i].end)
 #define has(i, d, x) ((mine(i).ack[d] >= (x)) << d)
+/* A primary's own sync counts once a later round is answered. A ghost gets no answer, so it has at most what its image had synced. */
+#define counts_own(i, x) (n[i].durable >= (x) && (linked(i) || n[i].proven >= (x) || bug(NO_ROUND_AFTER_SYNC)))
 /* A ghost may remember acknowledgements, but none for what it has ordered since. */
-#define quorum_has(i, x) (n[i].durable >= (x) && (linked(i) || n[i].log[(x) - 1] % 2 == 0) && \
+#define quorum_has(i, x) (counts_own(i, x) && (linked(i) || n[i].log[(x) - 1] % 2 == 0) && \
   most(only(i) | has(i, 0, x) | has(i, 1, x) | has(i, 2, x), mine(i).voters))
 
 inline reveal(i) {
@@ -163,13 +166,14 @@ inline drop_image() {
   imaged = NOBODY; cut(3, 0); n[3].confirmed = 0; n[3].promise = 0; n[3].role = STANDBY; n[3].needs = 0; n[3].sure = 0
 }
 inline count_loss(i) {
-  losses++; hurt = i; drop_image();
+  losses++; hurt = i;
+  if :: MEMORY < 2 || imaged == i -> drop_image() :: else fi;
   if :: bug(REACH_AFTER_LOSS) && n[i].end < known -> forgot = i :: else fi;
   if :: round_node == i -> round_epoch = 0; round_node = 0; round_heard = 0; read_needs = 0 :: else fi
 }
 /* A node does nothing between two sessions, so the end of one and the start of the next are one step. */
 inline new_session(i, stays_sure) {
-  n[i].role = STANDBY; n[i].ghost = 0; n[i].early = 0; n[i].sure = stays_sure;
+  n[i].role = STANDBY; n[i].ghost = 0; n[i].proven = 0; n[i].early = 0; n[i].sure = stays_sure;
   n[i].promise = (bug(SESSION_SKIPS_ETCD) -> last_epoch(i) : epoch);
   n[i].needs = (bug(SURE_TOO_SOON) -> 0 : mine(i).end);
   reported = reported & ~only(i); sure_reports = sure_reports & ~only(i); report[i] = 0;
@@ -190,7 +194,7 @@ end: do
   :: d_step { wins(i) -> lead(i, voters) }
   :: d_step { CHANGES && wins(i) -> lead(i, 7) }
   :: d_step { CHANGES && wins(i) -> lead(i, (only(i) | only((i + 1) % 3))) }
-  :: d_step { CHANGES && !LOSSES && wins(i) -> lead(i, only(i)) }  /* nothing can save a lone voter's disk */
+  :: d_step { CHANGES && !LOSSES && wins(i) -> lead(i, only(i)) }  /* which takes no writes */
   :: d_step { n[i].role == LEADING && quorum_has(i, mine(i).first) && epoch == n[i].promise ->
        voters = mine(i).voters; opened[epoch] = true; opener = (MEMORY -> i : 0) }
   :: d_step { n[i].role == LEADING && quorum_has(i, mine(i).first) && (opened[n[i].promise] || bug(OPENS_WITHOUT_ETCD)) ->
@@ -199,7 +203,7 @@ end: do
              check(nothing_lost, epoch > n[i].promise || n[i].confirmed >= known) :: else fi;
        reveal(i) }
   /* The primary. */
-  :: d_step { n[i].role == OPEN && commits < COMMITS -> commits++; order(i, (reused | n[i].ghost));
+  :: d_step { n[i].role == OPEN && count(mine(i).voters) > 1 && commits < COMMITS -> commits++; order(i, (reused | n[i].ghost));
        if :: CLIENTS == 2 && wait_number == 0 -> wait_node = i; wait_number = n[i].end; wait_commit = n[i].log[n[i].end - 1] :: else fi }
   :: d_step { n[i].durable < n[i].end -> n[i].durable++ }
   :: d_step { n[i].role == OPEN && (quorum_has(i, n[i].confirmed + 1) || bug(VISIBLE_AT_DURABLE) && n[i].confirmed < n[i].durable) ->
@@ -219,12 +223,12 @@ end: do
   :: d_step { m = n[i].durable; cut(i, m);
        if :: bug(RECOVERY_CONFIRMS_ALL) -> n[i].confirmed = n[i].end :: else fi;
        if :: bug(RESUMES_EPOCH) && n[i].role == OPEN -> reused = 1 :: else -> new_session(i, 0) fi }
-  :: d_step { (may_lose(i) || !MEMORY && losses < LOSSES) && imaged == NOBODY && !n[i].ghost &&
+  :: d_step { (may_lose(i) || MEMORY != 1 && losses < LOSSES) && imaged == NOBODY && !n[i].ghost &&
        (i < 2 || CHANGES || losses) ->  /* 1 and 2 begin alike */
        imaged = i; copy(3, i); skip }
   :: d_step { may_lose(i) && imaged == i -> copy(i, 3); count_loss(i);
-       if :: MEMORY -> n[i].ghost = 1; tidy() :: else -> new_session(i, bug(OLD_DISK_VOTES)) fi }
-  :: d_step { may_lose(i) && !MEMORY -> cut(i, 0); n[i].confirmed = 0; count_loss(i); new_session(i, bug(EMPTY_DISK_VOTES)) }
+       if :: MEMORY -> n[i].ghost = 1; n[i].proven = (n[i].role >= LEADING -> n[i].durable : 0); tidy() :: else -> new_session(i, bug(OLD_DISK_VOTES)) fi }
+  :: d_step { may_lose(i) && MEMORY != 1 -> cut(i, 0); n[i].confirmed = 0; count_loss(i); new_session(i, bug(EMPTY_DISK_VOTES)) }
   /* Clients. A standby's fresh read is this, and then a wait until it has confirmed as much. */
   :: d_step { CLIENTS == 1 && round_epoch == 0 && (n[i].role == OPEN || bug(READ_BEFORE_OPEN) && n[i].role == LEADING) ->
        round_node = i; round_epoch = n[i].promise; round_heard = only(i); read_needs = known }

@@ -9,7 +9,7 @@ unset AWS_ACCESS_KEY_ID AWS_SECRET_ACCESS_KEY
 export AWS_SHARED_CREDENTIALS_FILE=$work/credentials
 renew() { printf '[default]\naws_access_key_id = made-up\naws_secret_access_key = made-up-secret\n' >credentials; }
 read -r address _ < <(free_addresses)
-"$wharf" put db t k v && "$wharf" cluster init db --key-out key >/dev/null 2>&1 || cannot "no cluster"
+"$wharf" put db t k v && "$wharf" cluster init db --lagging --key-out key >/dev/null 2>&1 || cannot "no cluster"
 [[ ${CONTROL:-} != 1 ]] || renew
 start_archiver db s3://backups/port --endpoint "$endpoint" --key key --listen "$address"
 sleep 4

@@ -27,7 +27,7 @@ start_cluster() {
       --initial-advertise-peer-urls "http://127.0.0.1:$peer" --initial-cluster "default=http://127.0.0.1:$peer" >etcd.log 2>&1 & keep
   fi
   mkdir a b c
-  "$wharf" put a/db orders first paid && await 20 '"$wharf" cluster init a/db --key-out key ${etcd:+--etcd "$etcd"}' || cannot "no cluster can be made"
+  "$wharf" put a/db orders first paid && await 20 '"$wharf" cluster init a/db --key-out key ${etcd:+--etcd} "${etcd:---lagging}"' || cannot "no cluster can be made"
 }
 
 relay() {

@@ -9,7 +9,7 @@ import os, sqlite3, sys
 from quorum import *
 os.mkdir("a"), os.mkdir("b")
 sqlite3.connect("a/app.db").executescript("create table t(n); insert into t values(1)")
-command("cluster", "init", "a/app.db", "--key-out", "key").check_returncode()
+command("cluster", "init", "a/app.db", "--lagging", "--key-out", "key").check_returncode()
 hosts = {host: address() for host in "ab"}
 for host, at in hosts.items():
     start(f"{host}.log", wharf + "-relay", f"{host}/app.db", "--key", "key", "--listen", at, "--join", ",".join(hosts.values()))

@@ -14,7 +14,7 @@ END
 with_hosts <<'END'
 from hosts import *
 must("put", "db", "t", "k", "first")
-must("cluster", "init", "db")
+must("cluster", "init", "db", "--lagging")
 worker = [sys.executable, "worker.py"]
 start([WHARF, "cluster", "run", "db", "--", *(worker if CONTROL else ["sh", "-c", '"$@" & wait', "sh", *worker])], "run.said")
 await_(lambda: os.path.exists("started"), "the worker starts")

@@ -10,7 +10,7 @@ mounted a mount -t tmpfs -o size=$size none
 read -r a b < <(free_addresses)
 start() { for host in a b; do "$relay" $host/db --key key --name $host --listen "${!host}" --join "$a,$b" 2>>$host.log & done; }
 gets() { for _ in {1..100}; do [[ $("$wharf" get b/db t k --timeout 1 2>&1) == "$1" ]] && return; sleep 0.1; done; false; }
-{ mkdir b && "$wharf" put a/db t k old && "$wharf" cluster init a/db --key-out key; } &>said || cannot "$(<said)"
+{ mkdir b && "$wharf" put a/db t k old && "$wharf" cluster init a/db --lagging --key-out key; } &>said || cannot "$(<said)"
 start
 gets old || cannot "the standby took no copy"
 kill $(jobs -p) && wait

@@ -9,7 +9,7 @@ unset LD_PRELOAD
 read -r a b < <(free_addresses)
 start() { "$relay" $1/db --key key --name $1 --listen "${!1}" --join "$a,$b" 2>>$1.log & }
 gets() { for _ in {1..100}; do [[ $("$wharf" get b/db t k --timeout 1 2>&1) == "$1" ]] && return; sleep 0.1; done; false; }
-{ mkdir a b && "$wharf" put a/db t k old && "$wharf" cluster init a/db --key-out key; } &>said || cannot "$(<said)"
+{ mkdir a b && "$wharf" put a/db t k old && "$wharf" cluster init a/db --lagging --key-out key; } &>said || cannot "$(<said)"
 start a
 [[ ${HOW:-} == copy && ${CONTROL:-} != 1 ]] && touch failing
 LD_PRELOAD=$work/syncs.so start b

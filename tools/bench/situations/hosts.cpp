@@ -103,6 +103,7 @@ void Hosts::found() {
   for (const char* name : names) fs::create_directories(folder_ / name);
   if (was_cut_short) run_command({"leave", database_of(0)});
   std::vector<std::string> init{"init", database_of(0), "--key-out", folder_ / "key"};
+  if (!has_quorum_) init.emplace_back("--lagging");
   if (!has_quorum_ && !run_command(init))
     throw std::runtime_error("cannot make the cluster: " + text_of(folder_ / "commands"));
   if (!has_quorum_) return;

@@ -1,6 +1,7 @@
 #include "platform/peek.h"
 
 #include "platform/file.h"
+#include "world.h"
 
 namespace wharf::platform {
 
@@ -10,6 +11,15 @@ bool peek(const Path& path, MutableBytes into) {
     if (const std::optional<File> file = File::open(path, Access::read)) count = file->read(0, into);
   });
   return count == into.size();
+}
+
+std::optional<uint64_t> size_of(const Path& path) {
+  const sim::Inode* inode = sim::World::current().files.find(path);
+  return inode == nullptr ? std::nullopt : std::optional(inode->file.size());
+}
+
+bool may_be_a_strangers(const Path& /*path*/) {
+  return false;
 }
 
 }  // namespace wharf::platform

@@ -1,0 +1,178 @@
+// No host answers or confirms by itself, and no slip of the operator's starts a second history.
+#include "fleet.h"
+#include "host/real_engine.h"
+#include "refusals.h"
+
+namespace wharf::cluster::test {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+using testing::Not;
+
+std::optional<Errc> error_of_a_write(const Site& host) try {
+  Database::open(host.path(), {.timeout = 500ms}).update([](Transaction& each) {
+    each.put(each.create_table("stray"), "k", "v");
+  });
+  return std::nullopt;
+} catch (const Error& error) {
+  return error.code();
+}
+
+fs::path folder_of(const Site& host) {
+  return fs::path(host.path()).parent_path();
+}
+
+class OneHistory : public testing::Test {
+ protected:
+  OneHistory() {
+    create_small(a_.path()).table("rows");
+    for (Site* host : {&a_, &b_, &c_})
+      host->relay_options = {"--join", a_.address() + "," + b_.address() + "," + c_.address()};
+  }
+
+  void init_quorum() {
+    a_.expect_command({"init", "--key-out", key_, "--etcd", etcd_.emplace().options().endpoints.front()}, 0,
+                      "");
+  }
+  void start_all(const std::string& status) {
+    for (Site* host : {&a_, &b_, &c_}) host->start();
+    for (Site* host : {&c_, &b_, &a_}) host->await_status(0, status);
+  }
+  void take_image() const {
+    fs::remove(folder_of(a_) / ".yard.db-door");  // a socket cannot be copied
+    fs::copy(folder_of(a_), directory_.file("image"), fs::copy_options::recursive);
+  }
+  void put_back_image() const {
+    fs::remove_all(folder_of(a_));
+    fs::copy(directory_.file("image"), folder_of(a_), fs::copy_options::recursive);
+  }
+
+  std::optional<EtcdServer> etcd_;
+  wharf::test::TempDir directory_;
+  std::string key_ = directory_.file("key");
+  Site a_{"a", key_};
+  Site b_{"b", key_};
+  Site c_{"c", key_};
+};
+
+TEST_F(OneHistory, InitHasNoDefaultKind) {
+  a_.expect_command({"init", "--key-out", key_}, 2, "--lagging");
+  a_.expect_command({"status"}, 2, "is in no cluster");
+  EXPECT_FALSE(fs::exists(key_));
+}
+
+TEST_F(OneHistory, ANewQuorumHoldsCommitsUntilASecondHostVotes) {
+  init_quorum();
+  a_.start();
+  a_.await_status(1, "role      primary");
+  ASSERT_EQ(error_of_a_write(a_), Errc::busy);
+  a_.await_status(1, "the quorum is not in effect");
+  b_.start();
+  await("a commit",
+        [&] { return !error_of_a_write(a_) || (fs::exists(b_.path()) && !error_of_a_write(b_)); });
+}
+
+TEST_F(OneHistory, NobodyCreatesADatabaseBesideARelayThatAwaitsItsCopy) {
+  a_.expect_command({"init", "--lagging", "--key-out", key_}, 0, "");
+  b_.start();
+  b_.await_status(1, "not yet copied");
+  EXPECT_EQ(error_of_a_write(b_), Errc::not_found);
+  b_.expect_command({"init", "--lagging"}, 1, "belongs to a cluster");
+  EXPECT_FALSE(fs::exists(b_.path()));
+}
+
+TEST_F(OneHistory, AFolderThatWasPutBackOrEmptiedTakesNoCommit) {
+  take_image();
+  init_quorum();
+  put_back_image();
+  EXPECT_EQ(error_of_a_write(a_), Errc::busy);
+  a_.remove_database();
+  EXPECT_EQ(error_of_a_write(a_), Errc::not_found);
+}
+
+TEST_F(OneHistory, AFolderFromJustAfterInitFoundsNothingInAnEmptyEtcd) {
+  init_quorum();
+  const EtcdServer empty;
+  a_.relay_options = {"--etcd", empty.options().endpoints.front()};
+  a_.start();
+  a_.await_status(1, "etcd has no record");
+  a_.expect_command({"status"}, 1, "role      standby");
+}
+
+TEST_F(OneHistory, OneEndpointsWordThatThereIsNoRecordProvesNothing) {
+  const EtcdServer empty;
+  Etcd(etcd_.emplace().options(), "yard").create(Record::found("a", "here", {}));
+  EtcdOptions both = empty.options();
+  both.endpoints.push_back(etcd_->options().endpoints.front());
+  EXPECT_TRUE(Etcd(both, "yard").find());
+  etcd_->kill();
+  EXPECT_THROW(Etcd(both, "yard").find(), Refused);
+}
+
+TEST_F(OneHistory, AHostThatIsCutOffCannotOustASoundQuorumAndOneThatWasRemovedStaysOut) {
+  init_quorum();
+  start_all("voters    a, b, c");
+  a_.expect_command({"remove", "c"}, 0, "has left");
+  c_.stop();
+  c_.start();
+  c_.await_status(1, "'c' was removed from the cluster");
+  c_.expect_command({"promote", "--accept-loss"}, 2, "can still elect");
+}
+
+TEST_F(OneHistory, TheStatusShowsACommitThatIsStoredAndNotKnownToBeConfirmed) {
+  init_quorum();
+  uint64_t stored = 0;
+  {
+    RealEngine engine(a_.path(), a_.home());
+    stored = engine.begin_epoch(7).number;
+    await("a sync", [&] { return engine.durable() == stored; });
+  }
+  a_.expect_command({"status"}, 1, "at commit " + std::to_string(stored - 1));
+  a_.expect_command({"status"}, 1, "stored    epoch 7, commit " + std::to_string(stored));
+}
+
+TEST_F(OneHistory, APrimaryThatReturnsYieldsToAHostThatMissedItsPromotion) {
+  a_.expect_command({"init", "--lagging", "--key-out", key_}, 0, "");
+  start_all("following");
+  for (Site* host : {&a_, &b_, &c_}) host->stop();
+  for (int move = 0; move < 2; ++move) {
+    a_.expect_command({"demote"}, 0, "");
+    a_.expect_command({"promote", "--accept-loss"}, 0, "");
+  }
+  c_.start();
+  c_.await_status(1, "has no link");
+  c_.expect_command({"promote", "--accept-loss"}, 0, "");
+  a_.start();
+  a_.await_status(1, "role      standby");
+  c_.await_status(1, "role      primary");
+}
+
+TEST_F(OneHistory, FilesFromJustBeforeInitAreComparedPageByPage) {
+  take_image();
+  init_quorum();
+  fs::copy(directory_.file("image"), folder_of(b_), fs::copy_options::recursive);
+  a_.start();
+  a_.await_status(1, "role      primary");
+  b_.relay_options = {"--etcd", etcd_.value().options().endpoints.front()};
+  b_.start();
+  b_.await_status(0, "voters    a, b");
+  EXPECT_GE(a_.times_logged("a copy of every page"), 1U);
+}
+
+TEST_F(OneHistory, OtherUsersCanNeitherSeeEtcdsPasswordNorLockTheRelaysFolder) {
+  init_quorum();
+  std::string url = etcd_.value().options().endpoints.front();
+  a_.relay_options = {"--etcd", url.insert(url.find("//") + 2, "yard:secret@")};
+  etcd_->kill();
+  a_.start();
+  a_.await_status(1, "etcd at");
+  EXPECT_THAT(a_.command({"status"}).output, Not(HasSubstr("secret")));
+  EXPECT_EQ(a_.times_logged("secret"), 0U);
+  for (const std::string& path : {a_.home(), a_.home() + "/etcd"})
+    EXPECT_EQ(fs::status(path).permissions() & (fs::perms::group_read | fs::perms::others_read),
+              fs::perms::none);
+}
+
+}  // namespace
+}  // namespace wharf::cluster::test
