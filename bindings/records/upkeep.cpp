@@ -1,6 +1,8 @@
 // Work on a whole table of records: defining it, building its indexes, sweeping and dropping it.
 //
 // Long work is a series of small transactions, so it holds up no writer for long and may be killed anywhere.
+#include <set>
+
 #include "records/rows.h"
 
 namespace wharf::records {
@@ -12,8 +14,9 @@ constexpr size_t batch_bytes_max = 4 << 20;
 // An index that is being built keeps the key of the next record to enter in its own table, under this key, which no
 // entry has. Whoever defines the index next goes on from there.
 constexpr Bytes progress_key;
+constexpr Bytes past_every_record = "\xFF";
 
-void build_some(Transaction& transaction, Layout layout, size_t index) {
+void build_some(Transaction& transaction, const Layout& layout, size_t index) {
   const Table table = layout.index_tables[index];
   Cursor cursor = transaction.scan(layout.rows, {transaction.get(table, progress_key).value_or("")});
   size_t records = 0, bytes = 0;
@@ -25,14 +28,14 @@ void build_some(Transaction& transaction, Layout layout, size_t index) {
     is_expired(layout, record.values) ? replace_record(transaction, layout, &record, nullptr)
                                       : enter_record(transaction, layout, index, record);
   }
-  transaction.erase(table, progress_key);
-  layout.indexes[index].ready = true;
-  store_schema(transaction, layout);
+  transaction.put(table, progress_key, past_every_record);
 }
 
-void remove_index(Transaction& transaction, Layout layout, size_t index) {
-  transaction.drop_table(layout.index_tables[index]);
-  layout.indexes.erase(layout.indexes.begin() + static_cast<ptrdiff_t>(index));
+void remove_indexes(Transaction& transaction, Layout layout, const std::set<size_t>& places) {
+  for (auto place = places.rbegin(); place != places.rend(); ++place) {
+    transaction.drop_table(layout.index_tables[*place]);
+    layout.indexes.erase(layout.indexes.begin() + static_cast<ptrdiff_t>(*place));
+  }
   store_schema(transaction, layout);
 }
 
@@ -48,14 +51,19 @@ struct Gap {
     return *this;
   }
 
-  bool lacks_schema() const { return !stored || wanted.schema != static_cast<const Schema&>(*stored); }
-  std::optional<size_t> unbuilt() const {
-    for (const size_t index : wanted.indexes) {
-      if (!wanted.schema.indexes[index].ready) return index;
-    }
-    return std::nullopt;
+  // What is stored while indexes are being built. The expiry comes last, since it hides and erases records.
+  Schema interim() const {
+    Schema schema = wanted.schema;
+    if (stored && !unready().empty()) schema.expiry = stored->expiry;
+    return schema;
   }
-  bool is_closed() const { return !lacks_schema() && !unbuilt(); }
+  bool lacks_interim() const { return !stored || interim() != static_cast<const Schema&>(*stored); }
+  std::set<size_t> unready() const {
+    std::set<size_t> places(wanted.indexes.begin(), wanted.indexes.end());
+    std::erase_if(places, [&](size_t index) { return wanted.schema.indexes[index].ready; });
+    return places;
+  }
+  bool is_closed() const { return !lacks_interim() && unready().empty(); }
 
   std::string_view name;
   std::string_view definition;
@@ -64,26 +72,42 @@ struct Gap {
   Defined wanted;
 };
 
-// Takes one step. If that shows an index to be impossible, it removes the index and returns why.
+Error refusal_of(const Schema& schema, size_t index, const Error& cause) {
+  if (cause.code() == Errc::constraint)
+    return {cause.code(), std::string(cause.what()) + ", so that unique index was not added"};
+  return {cause.code(), "records " + quoted_name(schema.name) + ": the index on " +
+                            column_list(schema, schema.indexes[index].columns) +
+                            " was not added, because a record does not fit in it: " + cause.what()};
+}
+
+// Takes one step. If that shows an index to be impossible, it removes all the new ones and returns why. They become
+// ready together, so nobody has relied on one by then.
 std::optional<Error> narrow(Transaction& transaction, const Gap& gap) {
-  const Schema& schema = gap.wanted.schema;
+  Schema schema = gap.wanted.schema;
   if (!gap.stored && transaction.find_table(rows_table_name(schema)))
     fail(schema, "a plain table is called " + quoted_name(rows_table_name(schema)) + "; choose another name");
-  if (gap.lacks_schema()) {
-    store_schema(transaction, schema);
-  } else if (const std::optional<size_t> index = gap.unbuilt()) {
+  if (gap.lacks_interim()) {
+    store_schema(transaction, gap.interim());
+    return std::nullopt;
+  }
+  const Layout& layout = gap.stored.value();
+  const std::set<size_t> unready = gap.unready();
+  for (const size_t index : unready) {
+    if (transaction.peek(layout.index_tables[index], progress_key) == past_every_record) continue;
     try {
-      build_some(transaction, gap.stored.value(), *index);
+      build_some(transaction, layout, index);
+      return std::nullopt;
     } catch (const Error& error) {
       if (error.code() != Errc::constraint && error.code() != Errc::limit_exceeded) throw;
-      remove_index(transaction, gap.stored.value(), *index);
-      if (error.code() == Errc::constraint)
-        return Error(error.code(), std::string(error.what()) + ", so that unique index was not added");
-      return Error(error.code(), "records " + quoted_name(schema.name) + ": the index on " +
-                                     column_list(schema, schema.indexes[*index].columns) +
-                                     " was not added, because a record does not fit in it: " + error.what());
+      remove_indexes(transaction, layout, unready);
+      return refusal_of(schema, index, error);
     }
   }
+  for (const size_t index : unready) {
+    transaction.erase(layout.index_tables[index], progress_key);
+    schema.indexes[index].ready = true;
+  }
+  if (!unready.empty()) store_schema(transaction, schema);
   return std::nullopt;
 }
 
@@ -94,9 +118,10 @@ size_t sweep_some(Transaction& transaction, const Layout& layout, double until) 
   const bool is_whole = layout.columns[*layout.expiry].type == Type::integer;
   const std::string last = is_whole ? key_of({static_cast<int64_t>(until)}, {0}) : key_of({until}, {0});
   const Range due{key_past(key_of({Null()}, {0})), key_past(last)};
+  const std::optional<Table> entries = transaction.find_table(index_table_name(layout, index));
+  if (!entries) fail(layout, "their expiry lacks its index; define the expiry again", Errc::not_found);
   size_t count = 0;
-  for (const Row entry :
-       transaction.scan(transaction.find_table(index_table_name(layout, index)).value(), due)) {
+  for (const Row entry : transaction.scan(*entries, due)) {
     const Stored record = follow_entry(transaction, layout, index, entry);
     replace_record(transaction, layout, &record, nullptr);
     if (++count == batch_records_max) break;
@@ -161,7 +186,7 @@ void Records::drop_index(Transaction& transaction, std::string_view index) const
   if (layout.expiry && !layout.indexes[place].unique &&
       layout.indexes[place].columns == std::vector{*layout.expiry})
     fail(layout, "expiry needs that index");
-  remove_index(transaction, layout, place);
+  remove_indexes(transaction, layout, {place});
 }
 
 void Records::drop(Transaction& transaction) const {

@@ -18,6 +18,16 @@ class Calls(DatabaseTest):
         columns = "id integer primary key, name text unique, weight real default 1, photo blob, index(weight)"
         self.ships = wharf.Records(self.db, "ships", columns)
 
+    def test_a_failed_definition_leaves_none_of_its_indexes_and_no_expiry(self):
+        users = wharf.Records(self.db, "users", "id text primary key, email text, phone text, seen integer")
+        self.db.update(lambda txn: [users.insert(txn, id=id, email="ann", seen=9) for id in "ab"])
+        for more in "unique(email), unique(phone), expire(seen)", "expire(seen),unique(phone),unique(email)":
+            self.assertRaises(wharf.ConstraintError, wharf.Records, self.db, "users", more)
+        self.db.update(lambda txn: [users.insert(txn, id=id * 1997, phone="0431") for id in "cd"])
+        self.assertRaisesRegex(wharf.Error, "does not fit", wharf.Records, self.db, "users", "expire(seen)")
+        self.assertEqual(users.sweep(), 0)
+        self.assertEqual(len(list(users.find(self.db.snapshot()))), 4)
+
     def test_values_come_back_as_they_were_given(self):
         with self.db.begin() as txn:
             ship = self.ships.insert(txn, name="Malmö\0", photo=bytearray(b"\xff"))
