@@ -1,10 +1,28 @@
 #include "node/js.h"
 
 #include <algorithm>
+#include <bit>
 #include <cctype>
+
+#include "common/utf8.h"
 
 namespace wharf::node {
 namespace {
+
+constexpr char16_t escaped_zero = 0xDC00;  // a byte that is not UTF-8 is shown as this plus its value
+constexpr std::string_view replacement_character = "\xEF\xBF\xBD";
+
+// Zero if `bytes` start with no character.
+size_t character_bytes(std::string_view bytes) {
+  const size_t count = std::max(1, std::countl_one(static_cast<uint8_t>(bytes[0])));
+  return is_utf8(bytes.substr(0, count)) ? count : 0;
+}
+
+std::u16string units_of(const Js& js, napi_value string) {
+  std::u16string units(js.get<size_t>(napi_get_value_string_utf16, string, nullptr, 0), u'\0');
+  js.get<size_t>(napi_get_value_string_utf16, string, units.data(), units.size() + 1);
+  return units;
+}
 
 struct Work {
   std::function<Finish()> run;
@@ -92,8 +110,24 @@ std::string Js::text(napi_value value, const char* what) const {
   return text;
 }
 
+// Node's own conversion gives each lone surrogate as the replacement character.
+std::string Js::exact_text(napi_value value, const char* what) const {
+  std::string rough = text(value, what);
+  if (rough.find(replacement_character) == std::string::npos) return rough;
+  const std::u16string units = units_of(*this, value);
+  std::string exact;
+  for (size_t at = 0, unit = 0, count = 0; at < rough.size(); at += count, unit += count == 4 ? 2 : 1) {
+    count = character_bytes(std::string_view(rough).substr(at));
+    units.at(unit) >> 8 == escaped_zero >> 8 ? exact.append(1, static_cast<char>(units[unit]))
+                                             : exact.append(rough, at, count);
+  }
+  if (units_of(*this, string(exact)) != units)
+    throw TypeError(std::string(what) + " has half of a surrogate pair, which UTF-8 cannot hold");
+  return exact;
+}
+
 std::string Js::name(napi_value value, const char* what) const {
-  std::string name = text(value, what);
+  std::string name = exact_text(value, what);
   if (name.find('\0') != std::string::npos) throw TypeError(std::string(what) + " must not hold a zero byte");
   return name;
 }
@@ -120,7 +154,19 @@ std::vector<napi_value> Js::items(napi_value array) const {
 }
 
 napi_value Js::string(std::string_view text) const {
-  return get(napi_create_string_utf8, text.empty() ? "" : text.data(), text.size());
+  if (is_utf8(text)) return get(napi_create_string_utf8, text.empty() ? "" : text.data(), text.size());
+  std::u16string units;
+  size_t start = 0;
+  for (size_t at = 0; at < text.size();) {
+    const size_t count = character_bytes(text.substr(at));
+    at += count;
+    if (count != 0) continue;
+    if (at != start) units += units_of(*this, string(text.substr(start, at - start)));
+    units += static_cast<char16_t>(escaped_zero + static_cast<uint8_t>(text[at]));
+    start = ++at;
+  }
+  units += units_of(*this, string(text.substr(start)));
+  return get(napi_create_string_utf16, units.data(), units.size());
 }
 
 napi_value Js::buffer(wharf_bytes bytes) const {

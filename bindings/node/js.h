@@ -87,7 +87,8 @@ struct Js {
   uint64_t unsigned_bigint(napi_value value, const char* what) const;
   int64_t signed_bigint(napi_value value, const char* what) const;
   std::string text(napi_value value, const char* what) const;
-  std::string name(napi_value value, const char* what) const;  // text that serves as a C string
+  std::string exact_text(napi_value value, const char* what) const;  // the inverse of `string`
+  std::string name(napi_value value, const char* what) const;        // exact text that serves as a C string
   Bytes bytes(napi_value value, const char* what) const;
   Bound bound(napi_value value) const;
   std::vector<napi_value> items(napi_value array) const;
@@ -96,6 +97,7 @@ struct Js {
   napi_value boolean(bool value) const { return get(napi_get_boolean, value); }
   napi_value number(auto value) const { return get(napi_create_double, static_cast<double>(value)); }
   napi_value bigint(uint64_t value) const { return get(napi_create_bigint_uint64, value); }
+  // Bytes that are not UTF-8 become U+DC80 to U+DCFF, as in Python, so no two texts give one string.
   napi_value string(std::string_view text) const;
   napi_value string(wharf_bytes text) const {
     return string(std::string_view(static_cast<const char*>(text.data), text.size));

@@ -27,7 +27,7 @@ class Values {
         return {.type = WHARF_INTEGER, .integer = static_cast<int64_t>(number)};
       }
       case napi_string:
-        return {.type = WHARF_TEXT, .bytes = kept_.emplace_back(js_.bytes(given, "text"))};
+        return {.type = WHARF_TEXT, .bytes = kept_.emplace_back(js_.exact_text(given, "text"))};
       default:
         return {
             .type = WHARF_BLOB,
@@ -87,8 +87,9 @@ napi_value record_from(const Js& js, const auto& fetch) {
   const Owned<wharf_record, wharf_record_free> record(fetched);
   std::vector<napi_property_descriptor> properties;
   for (wharf_field field{}; check(wharf_record_field(fetched, properties.size(), &field));)
-    properties.push_back(
-        {.utf8name = field.column, .value = to_js(js, field.value), .attributes = napi_default_jsproperty});
+    properties.push_back({.name = js.string(field.column),
+                          .value = to_js(js, field.value),
+                          .attributes = napi_default_jsproperty});
   napi_value object = js.get(napi_create_object);
   js.must(napi_define_properties(js.env, object, properties.size(), properties.data()));
   return object;

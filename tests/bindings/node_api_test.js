@@ -246,6 +246,23 @@ testOnDatabase('records keep their types, keys, indexes and constraints', async 
   await assert.rejects(db.records('ships'), { code: 'WHARF_NOT_FOUND' });
 });
 
+testOnDatabase('text that is not UTF-8 leads back to its own record', async ({ db }) => {
+  const files = await db.records('files', 'name text primary key');
+  const rows = await db.table('records/files');
+  const names = ['caf\xe8', 'caf\xe9', 'caf\xef\xbf\xbd', '\xf0\x9f\x92\x80\xed\xa0\x80\xc3\xa9\xc3'];
+  await db.update((txn) => {
+    for (const name of names) txn.put(rows, Buffer.from(`\x01${name}\0\x01`, 'latin1'), '');
+  });
+  await db.update((txn) => {
+    const found = Array.from(files.find(txn), (file) => String(file.name));
+    assert.deepEqual(found, ['caf\udce8', 'caf\udce9', 'caf\ufffd', '\u{1f480}\udced\udca0\udc80é\udcc3']);
+    for (const name of ['caf\ud83d', '\udcc3\udca9', '\udc41'])
+      assert.throws(() => files.put(txn, { name }), /surrogate/);
+    for (const name of found) assert.ok(files.erase(txn, name));
+    assert.deepEqual([...files.find(txn)], []);
+  });
+});
+
 testOnDatabase(
   "a wait ends with another process's change, its signal or a close",
   async ({ db, table, path }) => {

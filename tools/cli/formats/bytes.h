@@ -5,12 +5,13 @@
 #include <string>
 #include <string_view>
 
+#include "common/utf8.h"
+
 namespace wharf::cli {
 
 std::string to_hex(std::string_view bytes);
 std::optional<std::string> from_hex(std::string_view text);
 
-bool is_utf8(std::string_view bytes);
 std::string_view trimmed(std::string_view text);  // without blanks and line ends on either side
 std::string json_string(std::string_view utf8);   // with its quotes
 
