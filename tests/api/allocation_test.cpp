@@ -230,5 +230,22 @@ TEST_F(Allocation, RemovingATransactionsOwnRowsNeedsNoMemory) {
   EXPECT_TRUE(map.empty());
 }
 
+// A transaction remembers where its last seek ended, so that the next need not pass its erased rows again.
+TEST_F(Allocation, ASeekThatFailsMakesNoLaterOneSkipARow) {
+  const std::string first(40, 'a'), last(40, 'b'), erased(40, 'c');
+  for (const std::string& key : {first, last, erased}) put(key, "v");
+  Told told = Told::not_committed;
+  for (int64_t failing = 0; told != Told::committed; ++failing) {
+    Transaction transaction = Database::open(path(), options_).begin();
+    transaction.erase(table_, erased);
+    Cursor cursor = transaction.scan(table_);
+    allocations_until_failure = failing;
+    told = attempt([&] { cursor.last(); });
+    allocations_until_failure = -1;
+    ASSERT_TRUE(cursor.last());
+    EXPECT_EQ(cursor.key(), last) << "allocation " << failing;
+  }
+}
+
 }  // namespace
 }  // namespace wharf::test

@@ -1,8 +1,11 @@
 // Readers without write access, beside writers.
+#include "api/state.h"
 #include "base/fail.h"
 #include "operations/fixture.h"
+#include "ops/watch.h"
 #include "platform/file.h"
 #include "wharf/diagnostics.h"
+#include "wharf/feed.h"
 
 namespace wharf::test {
 namespace {
@@ -259,6 +262,19 @@ TEST_F(Onlooker, NeverAnswersFromAHistoryThatACopyHasReplaced) {
     for (int commit = 0; commit < 20; ++commit) put_rows(database, "t", {{"key", concat("new", commit)}});
   }
   caught([&] { EXPECT_EQ(reader.snapshot().get(table, "key"), "new19"); }, Errc::incompatible);
+}
+
+// The watch is driven by hand, since a notifier's thread might look while the writer is still there.
+TEST_F(Onlooker, ItsFeedWakesForAWriterThatCameAndWentBetweenTwoLooks) {
+  const auto enable = [](Database database) { return enable_feed(database, {"t"}); };
+  const Point start = enable(writer());
+  Database reader = onlooker();
+  Pager& pager = Database::State::engine_behind(reader).pager();
+  const std::unique_ptr<ops::Watch> watch = ops::watch_feed(pager, start.number);
+  EXPECT_FALSE(watch->catch_up());
+  put_rows(writer(), "t", {{"new", "row"}});
+  pager.log().catch_up();
+  EXPECT_TRUE(watch->catch_up());
 }
 
 }  // namespace
