@@ -136,14 +136,12 @@ Records Records::define(Database& database, std::string_view name, std::string_v
     if (Snapshot snapshot = database.snapshot(); gap.measure(snapshot).is_closed())
       return open(snapshot, name);
     std::optional<Error> refusal;
-    Ticket last;
     for (bool is_closed = false; !is_closed && !refusal;) {
-      last = database.update_deferred([&](Transaction& transaction) {
+      database.update([&](Transaction& transaction) {
         is_closed = gap.measure(transaction).is_closed();
         refusal = narrow(transaction, gap);
       });
     }
-    database.wait(last);
     if (refusal) throw Error(*refusal);
   }
 }
@@ -167,13 +165,11 @@ std::vector<std::string> Records::names(Snapshot& snapshot) {
 uint64_t Records::sweep(Database& database) const {
   const double until = unix_seconds();
   uint64_t total = 0;
-  Ticket last;
   for (size_t count = batch_records_max; count == batch_records_max; total += count) {
-    last = database.update_deferred([&](Transaction& transaction) {
+    database.update([&](Transaction& transaction) {
       count = sweep_some(transaction, *state_->layout(transaction), until);
     });
   }
-  database.wait(last);
   return total;
 }
 

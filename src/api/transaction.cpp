@@ -44,7 +44,9 @@ Ticket commit_and_end(const std::shared_ptr<Snapshot::State>& state, txn::Wait w
   const txn::Engine::WorkspacePtr owned = std::move(state->workspace);
   state->end();
   if (workspace.writes().row_count() != 0) check_outside_update(engine);
-  return engine.watch([&] { return txn::commit(engine, workspace, wait); });
+  const WriteGate::Tenure tenure = workspace.lane().committer().tenure();
+  const Ticket ticket = engine.watch([&] { return txn::commit(engine, workspace, wait); });
+  return wait == txn::Wait::deferred ? engine.pager().outcomes().give_out(ticket, tenure) : ticket;
 }
 
 }  // namespace
@@ -106,10 +108,12 @@ std::vector<std::string> Snapshot::table_names() {
 }
 
 Position Snapshot::position() const {
+  reading(state_).leave_batch();
   return number_of(reading(state_).position());
 }
 
 Point Snapshot::point() const {
+  reading(state_).leave_batch();
   return reading(state_).lane().point();
 }
 

@@ -23,7 +23,7 @@ class TicketWatch final : public ops::Watch {
     if (database_.poll(ticket_)) return {Change::Kind::certain, ticket_.position};
     // A flush ends or fails by itself, but a majority may stay away for good.
     if (awaits_relay(pager_.log().region()) && !pager_.log().is_followed() && deadline_.passed())
-      fail_unconfirmed(pager_.path());
+      pager_.outcomes().after_ordering(ticket_, [&] { fail_unconfirmed(pager_.path()); });
     return {Change::Kind::none, seen};
   }
 
@@ -135,8 +135,9 @@ std::optional<Event> Notifier::next() {
 
 uint64_t Notifier::expect_durable(Ticket ticket) {
   State& state = live(state_);
-  return state.pager.outcomes().after_ordering(
-      [&] { return state.begin(std::make_shared<TicketWatch>(state.database, state.pager, ticket)); });
+  return state.pager.outcomes().after_ordering(ticket, [&] {
+    return state.begin(std::make_shared<TicketWatch>(state.database, state.pager, ticket));
+  });
 }
 
 uint64_t Notifier::expect_commit(Position after) {

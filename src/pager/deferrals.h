@@ -1,9 +1,8 @@
-// The deferred commits of a handle on a node, for as long as nobody has been told what became of them.
+// The tickets that a handle on a node has given out, for as long as nobody has been told what became of them.
 //
 // A caller may wait for only the last of many tickets. But a failover can take back the earlier ones, and the host can then
-// lead again. So no commit may follow a lost one until the loss has been reported. Threads share a handle, and one's error
-// tells the others nothing, so each thread that lost a commit is told. Work may also move between threads, so if none has been
-// told yet, whichever commits next is.
+// lead again. Threads, tasks and coroutines share a handle, and one's error tells the others nothing. So the handle commits
+// nothing while it has a lost ticket that nobody has asked about.
 #pragma once
 
 #include <map>
@@ -13,30 +12,37 @@
 
 namespace wharf {
 
+// The C and Python interfaces keep a ticket in one integer.
+inline uint64_t name_of(Ticket ticket) {
+  return ticket.token != 0 ? ticket.token : ticket.position;
+}
+
 // Thread-safe.
 class Deferrals {
  public:
-  // Before a commit is ordered. `is_kept` is asked about each ticket of an earlier tenure. True if the caller must be told
-  // of a loss instead, which then counts as done.
-  [[nodiscard]] bool take_loss(WriteGate::Tenure tenure, const std::function<bool(Ticket)>& is_kept);
-  // Once a commit is deferred. Commits of that tenure are confirmed up to `confirmed`.
+  // Commits of that tenure are confirmed up to `confirmed`.
   void add(Ticket ticket, WriteGate::Tenure tenure, LogPosition confirmed);
-  void note_told(uint64_t token, bool was_lost);  // the application has asked about that ticket
-  bool has_untold_loss();
+  void note_told(Ticket ticket);  // that it is confirmed, lost or in doubt
+
+  // Asks `is_kept` about each ticket from before that tenure.
+  void settle(WriteGate::Tenure tenure, const std::function<bool(Ticket)>& is_kept);
+  bool has_untold_loss() const { return lost_.load() != 0; }
 
  private:
-  struct Last {
-    Ticket ticket;
+  struct Given {
+    Position position = 0;
     WriteGate::Tenure tenure = 0;
     bool is_lost = false;
   };
 
-  std::optional<Ticket> find_unsettled(WriteGate::Tenure tenure);
+  std::vector<Ticket> unsettled(WriteGate::Tenure tenure);
 
-  platform::Atomic<uint32_t> was_used_{};
-  platform::Mutex mutex_;
-  std::map<uint64_t, Last> by_thread_;
-  WriteGate::Tenure told_before_ = 0;  // somebody knows of a loss in the tenure before this one
+  platform::Mutex mutex_;  // for every change
+  std::multimap<uint64_t, Given> by_token_;
+  size_t prune_at_ = 0;
+  platform::Atomic<uint64_t> lost_{};
+  platform::Atomic<WriteGate::Tenure>
+      settle_from_{};  // one past the oldest that may be unsettled, or 0 if none was added
 };
 
 }  // namespace wharf

@@ -6,14 +6,6 @@
 #include "shared/confirmed.h"
 
 namespace wharf {
-namespace {
-
-// The C and Python interfaces keep a ticket in one integer.
-uint64_t name_of(Ticket ticket) {
-  return ticket.token != 0 ? ticket.token : ticket.position;
-}
-
-}  // namespace
 
 // A dead process's locks may outlast its reaping, so nothing tells which commits still have someone waiting.
 Outcomes::Outcomes(const Log& log, Marks* marks)
@@ -109,7 +101,6 @@ Finding Outcomes::find(const History& history, Ticket ticket) {
   const uint64_t name = name_of(ticket);
   if (name == 0) return {Fate::confirmed};
   const Finding commit = history.find_token(name);
-  if (commit.fate != Fate::pending) deferrals_.note_told(name, commit.fate != Fate::confirmed);
   if (commit.fate == Fate::unknown) {
     fail(Errc::outcome_unknown, region_.path(), "whether it has the commit with ticket ", name,
          " is no longer known; read the data to find out");
@@ -152,7 +143,7 @@ bool Outcomes::poll(const Finding& commit) {
 }
 
 // A transaction that wrote nothing can get here before the session has left any trace on the disk.
-bool Outcomes::defer(Ticket ticket, WriteGate::Tenure tenure) {
+bool Outcomes::defer(Ticket ticket) {
   const LogPosition position{ticket.position};
   const LogPosition durable = region_->flush.durable.load();
   if (position > durable && (generation_of(position) > generation_of(durable) + 1 ||
@@ -160,18 +151,23 @@ bool Outcomes::defer(Ticket ticket, WriteGate::Tenure tenure) {
     reached("outcome.ticket_too_far_ahead");
     return false;
   }
-  see_through(ticket, tenure);
+  see_through(ticket);
   return true;
 }
 
-void Outcomes::see_through(Ticket ticket, WriteGate::Tenure tenure) {
+void Outcomes::see_through(Ticket ticket) {
   const LogPosition position{ticket.position};
   if (position > region_->flush.durable.load()) background_.flush(position);
   if (position > region_->history.certain.load()) last_deferred_.raise({position, ticket.token});
-  if (!is_of_cluster(region_)) return;
+}
+
+Ticket Outcomes::give_out(Ticket ticket, WriteGate::Tenure tenure) {
+  if (!is_of_cluster(region_)) return ticket;
   // In a later tenure *confirmed* may have passed commits that were undone, so it is read first.
   const LogPosition reached_to = confirmed(region_).position;
-  deferrals_.add(ticket, tenure, WriteGate(log_).tenure() == tenure ? reached_to : no_position);
+  const bool lasts = WriteGate(log_).tenure() == tenure;
+  after_ordering([&] { deferrals_.add(ticket, tenure, lasts ? reached_to : no_position); });
+  return ticket;
 }
 
 }  // namespace wharf

@@ -24,9 +24,10 @@ class Outcomes {
   Outcomes(const Log& log, Marks* marks);
 
   // Has its commit made durable with nobody waiting. False if it is too far ahead of the disk: wait for it instead.
-  [[nodiscard]] bool defer(Ticket ticket, WriteGate::Tenure tenure);
-  void see_through(Ticket ticket, WriteGate::Tenure tenure);  // the same, however far ahead it is
+  [[nodiscard]] bool defer(Ticket ticket);
+  void see_through(Ticket ticket);  // the same, however far ahead it is
   void flush_later(LogPosition position) { background_.flush(position); }  // the same, with no ticket
+  Ticket give_out(Ticket ticket, WriteGate::Tenure tenure);  // as the application gets it (deferrals.h)
   LogPosition last_deferred() const { return last_deferred_.key(); }
   Ticket last_ticket() const {
     const Pair last = last_deferred_.load();
@@ -59,6 +60,16 @@ class Outcomes {
     try {
       return step();
     } catch (const std::exception&) {
+      rethrow_as_doubt();
+    }
+  }
+  // The same for a question about a ticket. A failure tells its holder that it is in doubt.
+  template <class Step>
+  decltype(auto) after_ordering(Ticket ticket, const Step& step) {
+    try {
+      return step();
+    } catch (const std::exception&) {
+      deferrals_.note_told(ticket);
       rethrow_as_doubt();
     }
   }

@@ -63,8 +63,7 @@ Fate await_fate_of(Pager& pager, Ticket ticket, const Deadline& deadline) {
   reached("node.reports_lost_deferrals");
   fail(Errc::outcome_unknown, pager.path(),
        "earlier deferred commits of this handle were not confirmed before its primary was replaced, and may "
-       "be "
-       "lost; this call committed nothing, so read the data to see what to do again");
+       "be lost, so it commits nothing more; open the database again, and read the data to see what to redo");
 }
 
 }  // namespace
@@ -186,7 +185,9 @@ void report_lost_deferrals(Pager& pager, const Committer& committer, const Deadl
     if (fate == Fate::pending) deadline.check(pager.path(), "the cluster to settle earlier deferred commits");
     return fate == Fate::confirmed;
   };
-  if (pager.outcomes().deferrals().take_loss(committer.tenure(), is_kept)) fail_lost_deferrals(pager);
+  Deferrals& deferrals = pager.outcomes().deferrals();
+  deferrals.settle(committer.tenure(), is_kept);
+  if (deferrals.has_untold_loss()) fail_lost_deferrals(pager);
 }
 
 void await_deferred(Pager& pager, const Deadline& deadline) {

@@ -76,8 +76,7 @@ class Batch final : public PendingCommit {
     append_tickets(tickets, ended, seen, last);
     if (last.wrote) {
       Outcomes& outcomes = engine_.pager().outcomes();
-      outcomes.after_ordering(
-          [&] { outcomes.see_through(tickets.back(), committer().tenure()); });  // a wait may fail
+      outcomes.after_ordering([&] { outcomes.see_through(tickets.back()); });  // a wait may fail
       complete(engine_, workspace_, last, wait, deadline_);
     }
     if (thrown) std::rethrow_exception(thrown);

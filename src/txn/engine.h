@@ -73,7 +73,7 @@ class Engine {
     if (pager_.log().is_followed()) return watch(call);
     return watch([&] {
       pager_.outcomes().check_is_ticket(ticket);
-      return pager_.outcomes().after_ordering(call);
+      return pager_.outcomes().after_ordering(ticket, call);
     });
   }
 

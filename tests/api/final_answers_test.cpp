@@ -40,5 +40,23 @@ TEST(FinalAnswers, NoReadShowsACommitInDoubtThatNoRecoveryWouldReach) {
   EXPECT_EQ(shown.has_value(), !is_lost);
 }
 
+TEST(FinalAnswers, APointOrPositionInUpdateManyCoversWhatItsTransactionSees) {
+  const TempDir dir;
+  Database db = Database::open(dir.file("db"));
+  const Table table = db.table("t");
+  std::vector<Ticket> tickets;
+  Point point;
+  Position position = 0;
+  const auto body = [&](Transaction& transaction, size_t index) {
+    if (index == 1) point = transaction.point();
+    if (index == 3) position = transaction.position();
+    transaction.put(table, key_of(index), "v");
+  };
+  db.update_many(4, body, tickets);
+  db.wait(tickets.back());
+  EXPECT_EQ(point, db.point_of(tickets[0]));
+  EXPECT_GE(position, tickets[2].position);
+}
+
 }  // namespace
 }  // namespace wharf::test

@@ -378,6 +378,7 @@ testOnDatabase('writes and ranges of the wrong kind are refused', async (fixture
   for (const writes of batches) await assert.rejects(db.batch(writes), TypeError);
   /** @type {any[]} */
   const ranges = [Promise.resolve({ prefix: 'old' }), new Map([['prefix', 'old']]), [], new Date(), /old/];
+  ranges.push(new (class Query {})(), Object.create({ prefx: 'old' }));
   for (const range of ranges)
     await assert.rejects(
       db.update((txn) => txn.eraseRange(table, range)),

@@ -43,6 +43,26 @@ class Aio(unittest.IsolatedAsyncioTestCase):
         await asyncio.gather(first, last, self.put(b"later"))
         self.assertEqual(self.rows(), {b"later": b"v"})
 
+    async def test_a_cancellation_that_is_on_its_way_through_other_tasks_commits_nothing(self):
+        has_begun, go_on, has_passed = threading.Event(), threading.Event(), threading.Event()
+
+        def body(txn):
+            has_begun.set()
+            go_on.wait(120)
+            txn.put(self.table, b"cancelled", b"v")
+
+        async def handler():
+            await asyncio.wait_for(self.db.update(body), 120)
+
+        cancelled = await self.start(asyncio.wait_for(handler(), 120))
+        await asyncio.to_thread(has_begun.wait, 120)
+        last = await self.start(self.db.update(lambda txn: has_passed.set()))
+        self.assertTrue(cancelled.cancel())
+        go_on.set()
+        has_passed.wait(0.3)  # keeps the loop busy
+        await asyncio.gather(last, self.put(b"later"))
+        self.assertEqual(self.rows(), {b"later": b"v"})
+
     async def test_a_failure_after_a_commit_is_ordered_leaves_its_outcome_unknown(self):
         with mock.patch.object(self.db, "_notifier") as notifier:
             notifier.expect_durable.side_effect = wharf.StorageError("cannot start a thread")

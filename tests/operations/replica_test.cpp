@@ -424,7 +424,9 @@ TEST_F(Nodes, ADeposedPrimaryGoesBackWithItsWorkersAttached) {
   Snapshot old = a().db.snapshot();
   Transaction unfinished = a().db.begin();
   unfinished.put(table, "unfinished", "1");
-  for (uint64_t row = 0; row < 20; ++row) a().put_deferred(key_of(row), patterned(1500, row));
+  std::array<Ticket, 20> lost;
+  for (uint64_t row = 0; row < lost.size(); ++row)
+    lost[row] = a().put_deferred(key_of(row), patterned(1500, row));
   const CommitNumber before = a().relay.last().number;
   auto writer =
       std::async([&] { a().db.update([&](Transaction& writes) { writes.put(table, "waiting", "1"); }); });
@@ -443,6 +445,8 @@ TEST_F(Nodes, ADeposedPrimaryGoesBackWithItsWorkersAttached) {
   a().lead(3);
   EXPECT_THAT([&] { unfinished.commit(); }, FailsWith(Errc::not_primary));
   EXPECT_THAT([&] { a().put_deferred("again", "3"); }, FailsWith(Errc::outcome_unknown, "earlier deferred"));
+  for (const Ticket ticket : lost)
+    EXPECT_THAT([&] { a().db.wait(ticket); }, FailsWith(Errc::outcome_unknown));
   a().put_deferred("again", "3");
   a().confirm_all();
   b().follow(a());
@@ -532,19 +536,19 @@ TEST_F(Nodes, TheLatestStateNeedsARoundThatBeganAfterTheReadDid) {
   }
 }
 
-TEST_F(Nodes, NoCommitFollowsALostDeferredOneUntilItsThreadIsTold) {
+TEST_F(Nodes, NoCommitFollowsALostDeferredOneThatNobodyHasAskedAbout) {
   start_quorum();
-  a().put_deferred("lost", "1");
+  const Ticket one_task = a().put_deferred("lost", "1");
+  const Ticket another_task = a().put_deferred("lost", "2");
   fail_over();
   b().relay.allow_writes(false);
   a().lead(3);
   const auto go_on = [&] { a().put_deferred("later", "1"); };
-  const auto is_told_once = [&] {
+  for (const Ticket lost : {another_task, one_task}) {
     EXPECT_THAT(go_on, FailsWith(Errc::outcome_unknown, "earlier deferred commits"));
-    go_on();
-  };
-  std::async(std::launch::async, is_told_once).get();  // the work may have moved to this thread
-  is_told_once();
+    EXPECT_THAT([&] { a().db.wait(lost); }, FailsWith(Errc::outcome_unknown));
+  }
+  go_on();
 }
 
 TEST_F(Nodes, ALossThatATicketHasShownIsNotReportedAgain) {

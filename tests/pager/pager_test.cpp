@@ -169,7 +169,7 @@ TEST_F(PagerTest, ACloseWithNoTimeStillSavesDeferredCommitsAndAShortBacklog) {
     _exit(1);
   });
   child.join();
-  ASSERT_TRUE(pager->outcomes().defer({number_of(pager->ordered())}, 0));
+  ASSERT_TRUE(pager->outcomes().defer({number_of(pager->ordered())}));
   pager.reset();
 
   std::filesystem::remove(path_ + "-commits");

@@ -22,15 +22,18 @@ function intersect([begin, end], [otherBegin, otherEnd]) {
   return [sorted(begin, otherBegin).at(-1), sorted(end, otherEnd)[0]];
 }
 
-// A promise, a Map or an array has none of the expected properties, and so would pass for no limit at all.
+// A promise, a Map or another class's instance may have none of the expected properties, and so would pass for no limit.
+// Each `vm` context has an Object.prototype of its own.
 function isPlainObject(value) {
-  return Object.prototype.toString.call(value) === '[object Object]' && typeof value.then !== 'function';
+  if (typeof value !== 'object' || value === null) return false;
+  const prototype = Object.getPrototypeOf(value);
+  return prototype === null || Object.hasOwn(prototype, 'isPrototypeOf');
 }
 
 // A misspelt bound would widen the range, and so what is erased.
 function checkNames(options, names) {
   if (!isPlainObject(options))
-    throw new TypeError(`the options must be an object with any of ${names.join(', ')}`);
+    throw new TypeError(`the options must be a plain object with any of ${names.join(', ')}`);
   const unknown = Object.keys(options).find((name) => !names.includes(name));
   if (unknown !== undefined) throw new TypeError(`"${unknown}" is none of the options ${names.join(', ')}`);
 }

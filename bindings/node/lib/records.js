@@ -9,8 +9,13 @@ function keyOf(key) {
   return Array.isArray(key) ? [...key] : [key];
 }
 
+function conditionsOf(where) {
+  if (!isPlainObject(where)) throw new TypeError('`where` must be a plain object, by column');
+  return entriesOf(where);
+}
+
 function entriesOf(fields) {
-  if (!isPlainObject(fields) || Symbol.iterator in fields)
+  if (Object.prototype.toString.call(fields) !== '[object Object]' || Symbol.iterator in fields)
     throw new TypeError('the fields must be an object, by column');
   return Object.entries(fields);
 }
@@ -45,7 +50,7 @@ class Records {
     const found = this.#call(
       snapshot,
       native.findRecords,
-      entriesOf(where),
+      conditionsOf(where),
       orderBy,
       begin,
       end,

@@ -6,11 +6,13 @@
 """
 
 import asyncio
+import contextlib
 import contextvars
 import os
+import threading
 import weakref
 from collections.abc import AsyncGenerator, Callable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
 from typing import Any, Literal, TypeVar
 
@@ -19,6 +21,9 @@ import wharf
 _T = TypeVar("_T")
 _Bytes = bytes | bytearray | memoryview
 Change = tuple[Literal["certain", "possible"], int]
+
+_NESTING_MAX = 16  # of wait_for and task groups, each of which passes a cancellation on a turn later
+_FEW_COMMITS = 256  # beyond this, to look at every task costs more than those turns
 
 
 async def open(path: str | bytes | os.PathLike[str] | os.PathLike[bytes], **options: Any) -> "Database":
@@ -48,7 +53,7 @@ class Database:
         # This starts the thread. If a commit failed to start it, that commit would still run later.
         self._writer.submit(lambda: None)
         self._waits: dict[int, asyncio.Future[Change]] = {}
-        self._commits: set[asyncio.Future[None]] = set()
+        self._commits: dict[asyncio.Future[None], asyncio.Task[Any] | None] = {}
         self._feeds: weakref.WeakSet[wharf.Feed] = weakref.WeakSet()
         self._closing: asyncio.Task[None] | None = None
         self._loop.add_reader(self._notifier.fileno(), self._take_events)
@@ -156,16 +161,18 @@ class Database:
     async def _commit(self, order: Callable[[Callable[[], bool]], tuple[_T, int]]) -> _T:
         self._check_usable()
         under_way = self._loop.create_future()
-        self._commits.add(under_way)
+        self._commits[under_way] = asyncio.current_task()
         ordered: asyncio.Future[tuple[_T, int]] | None = None
 
         # Cancelling a task cancels the future that it awaits at once. The task itself hears in a later turn.
         def is_cancelled() -> bool:
+            self._let_cancellations_arrive()
             return under_way.done() or (ordered is not None and ordered.cancelled())
 
         try:
             run = contextvars.copy_context().run
-            ordered = self._loop.run_in_executor(self._writer, lambda: run(order, is_cancelled))
+            job = self._writer.submit(lambda: run(order, is_cancelled))
+            ordered = asyncio.wrap_future(job)
             result, ticket = await ordered
             try:
                 wait = self._notifier.expect_durable(ticket)
@@ -173,9 +180,37 @@ class Database:
                 raise wharf.OutcomeUnknownError(f"the commit was ordered, but {error}") from error
             await self._await(wait)
             return result
+        except asyncio.CancelledError:
+            job.add_done_callback(self._ask_about_ticket)
+            raise
         finally:
-            self._commits.remove(under_way)
+            del self._commits[under_way]
             under_way.set_result(None)
+
+    def _ask_about_ticket(self, job: Future[tuple[_T, int]]) -> None:
+        """A lost ticket that nobody asks about would stop the handle's commits."""
+        if not job.cancelled() and job.exception() is None:
+            with contextlib.suppress(wharf.Error):
+                self._notifier.expect_durable(job.result()[1])
+
+    def _let_cancellations_arrive(self) -> None:
+        """On the handle's thread: if a task is being cancelled, wait until those inside it are too."""
+        if len(self._commits) <= _FEW_COMMITS and hasattr(asyncio.Task, "cancelling"):
+            cancelled = {task for task in asyncio.all_tasks(self._loop) if task.cancelling()}
+            if not cancelled or cancelled.issubset(self._commits.copy().values()):
+                return
+        have_arrived = threading.Event()
+
+        def count_turns(left: int) -> None:
+            if left == 0:
+                have_arrived.set()
+            else:
+                self._loop.call_soon(count_turns, left - 1)
+
+        self._loop.call_soon_threadsafe(count_turns, _NESTING_MAX)
+        while not have_arrived.wait(0.05):
+            if self._loop.is_closed() or not (self._loop.is_running() or threading.main_thread().is_alive()):
+                raise wharf.WaitInterruptedError("the event loop has ended")
 
     async def _await(self, wait: int) -> Change:
         future: asyncio.Future[Change] = self._loop.create_future()
@@ -187,8 +222,8 @@ class Database:
                 self._notifier.cancel(wait)
 
     def _end_wait(self, wait: int, outcome: Change | BaseException) -> None:
-        future = self._waits.pop(wait)
-        if future.cancelled():
+        future = self._waits.pop(wait, None)
+        if future is None or future.cancelled():
             return
         if isinstance(outcome, BaseException):
             future.set_exception(outcome)
