@@ -2,6 +2,7 @@
 
 #include "base/fail.h"
 #include "base/hooks.h"
+#include "files/log_file.h"
 
 namespace wharf {
 namespace {
@@ -29,26 +30,9 @@ void LogCopy::make(LogPosition durable) {
   }
   follow_rights();
   if (!copy_->is_private_like(files_.main())) return;
-  fill();
+  fill_copy_of_log(*copy_, files_.side().log());
   copied_to_ = durable;
   reached("tend.copied_log");
-}
-
-void LogCopy::fill() const {
-  const platform::File& log = files_.side().log();
-  const uint64_t size = log.status().size;
-  const uint64_t had = copy_->status().size;
-  try {
-    copy_->allocate(0, size);
-  } catch (const Error&) {
-    copy_->truncate(had);  // or it would keep the last of a full disk
-    throw;
-  }
-  std::vector<char> bytes(1 << 20);
-  for (uint64_t offset = 0; offset < size; offset += bytes.size())
-    copy_->write(offset, std::span(bytes).first(log.read(offset, bytes)));
-  copy_->sync();
-  copy_->sync_directory(copy_->path());
 }
 
 void LogCopy::follow_rights() const {

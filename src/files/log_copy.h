@@ -21,8 +21,6 @@ class LogCopy {
   void follow_rights() const;
 
  private:
-  void fill() const;
-
   const FileSet& files_;
   std::optional<platform::File> copy_;
   LogPosition copied_to_{};

@@ -45,6 +45,14 @@ bool is_blank(const File& file) {
   return true;
 }
 
+bool is_start_of(const File& part, const File& whole) {
+  std::string ours(64 << 10, '\0'), theirs = ours;
+  for (uint64_t offset = 0; const size_t size = part.read(offset, ours); offset += size) {
+    if (whole.read(offset, theirs) < size || ours.compare(0, size, theirs, 0, size) != 0) return false;
+  }
+  return true;
+}
+
 void empty_log(const File& log) {
   if (const platform::FileStatus status = log.status(); status.links != 1 || status.size == 0) return;
   reached("close.empties_side_file");
@@ -134,6 +142,42 @@ File open_named_log(const File& main, const FileHeader& header, Access access) {
 // No change of its rights shuts out its owner, or anyone who has it open.
 bool may_go_on_with(const File& log, const File& main) {
   return has_trusted_owner(log, main) && log.is_private_like(main);
+}
+
+// A killed attempt leaves the log's first bytes, which the next one removes.
+File copy_log(const File& log, const File& main, uint32_t& suffix) {
+  std::optional<File> copy;
+  while (!copy) {
+    const platform::Path path = log_path(main.path(), ++suffix);
+    if (const auto found = File::open_found(path, Access::write);
+        found && try_lock_log(*found) && is_start_of(*found, log))
+      remove_log(*found);
+    copy = File::create_like(path, main);
+  }
+  try {
+    pass_rights_on(*copy, main);
+    fill_copy_of_log(*copy, log);
+  } catch (const Error&) {
+    remove_log(*copy);
+    throw;
+  }
+  return std::move(*copy);
+}
+
+void fill_copy_of_log(const File& copy, const File& log) {
+  const uint64_t size = log.status().size;
+  const uint64_t had = copy.status().size;
+  try {
+    copy.allocate(0, size);
+  } catch (const Error&) {
+    copy.truncate(had);  // or it would keep the last of a full disk
+    throw;
+  }
+  std::vector<char> bytes(1 << 20);
+  for (uint64_t offset = 0; offset < size; offset += bytes.size())
+    copy.write(offset, std::span(bytes).first(log.read(offset, bytes)));
+  copy.sync();
+  copy.sync_directory(copy.path());
 }
 
 void fail_no_place_for_rows(const File& log) {

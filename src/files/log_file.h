@@ -31,8 +31,11 @@ void remove_blank_logs(const platform::File& main, uint32_t own_suffix);
 // unless the rules above allow a recovery from it. If not, the log is only for reading which
 // positions it has used, and any other file counts as none.
 platform::File open_named_log(const platform::File& main, const FileHeader& header, platform::Access access);
-// Whether new rows may follow in a log that was recovered. If not, it must be checkpointed, and another started.
+// Whether new rows may follow in a log that was recovered. If not, it must be copied, or checkpointed and another started.
 bool may_go_on_with(const platform::File& log, const platform::File& main);
+// Both are durable. The first makes a new file, under the next free name after `suffix`.
+platform::File copy_log(const platform::File& log, const platform::File& main, uint32_t& suffix);
+void fill_copy_of_log(const platform::File& copy, const platform::File& log);
 [[noreturn]] void fail_no_place_for_rows(const platform::File& log);  // if that checkpoint fails
 
 // Whether someone who can neither write the main file nor replace it may have put the log there.

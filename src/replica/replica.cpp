@@ -2,6 +2,7 @@
 
 #include "base/hooks.h"
 #include "base/scope_exit.h"
+#include "files/archive_status.h"
 #include "history/epoch_opener.h"
 #include "replica/lookout.h"
 #include "replica/rewriter.h"
@@ -315,8 +316,9 @@ bool Replica::has_quorum() const {
 
 void Replica::leave() {
   if (!confirms_alone()) begin_epoch(last().epoch + 1, Confirming::alone);
-  parts_->recorder.change_durably([](NodeRecord& node) {
-    node.settings = {node.settings.flags | NodeSettings::has_left, 0};
+  const bool has_archive = !archive::read_statuses(parts_->pager.files().main().path()).empty();
+  parts_->recorder.change_durably([&](NodeRecord& node) {
+    node.settings = {node.settings.flags | NodeSettings::has_left, has_archive ? node.settings.keep_kib : 0};
   });
 }
 

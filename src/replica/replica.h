@@ -111,7 +111,7 @@ class Replica {
   // Forbids writes, and makes plain snapshots ask the relay for the latest commit, until the next promotion. It waits for a sync.
   void join_quorum();
   bool has_quorum() const;
-  // Makes the database a lone one again, with all that it has. Make no other call afterwards.
+  // Makes the database a lone one again, with all that it has. It goes on keeping its log only for an archive. Make no other call afterwards.
   void leave();
 
   // How many bytes of commits the log keeps after checkpoints have passed them. The files remember it. It starts at 0,

@@ -99,5 +99,36 @@ TEST_F(Archive, InAFolderFollowsNoUsersLinkToRootsFiles) {
   EXPECT_EQ(file_text(roots + "/head"), "a program");
 }
 
+TEST_F(Archive, GetsTheLastCommitsOfAHostThatLeftItsCluster) {
+  write();
+  database_.reset();
+  expect_command({"cluster", "init", path_, "--lagging", "--key-out", directory_.file("key")}, 0);
+  take_base();
+  const State lacked = write();
+  database_.reset();
+  expect_command({"cluster", "leave", path_}, 0);
+  write();
+  take_base();
+  expect_restores(lacked.point, lacked);
+}
+
+TEST_F(Archive, GetsTheCommitsInALogThatMustTakeNoNewRows) {
+  write();
+  take_base();
+  for (const bool is_sticky : {false, true}) {
+    const State lacked = write();
+    database_.reset();
+    if (is_sticky) fs::permissions(directory_.path(), fs::perms::all | fs::perms::sticky_bit);
+    const std::string log = path_ + "-commits", theirs = directory_.file(is_sticky ? "open" : "theirs");
+    fs::permissions(log, fs::perms::all);
+    fs::create_hard_link(log, theirs);
+    database().update(
+        [&](Transaction& txn) { txn.put(txn.create_table("new"), theirs, "not for " + theirs); });
+    EXPECT_THAT(file_text(theirs), Not(HasSubstr("not for " + theirs)));
+    take_base();
+    expect_restores(lacked);
+  }
+}
+
 }  // namespace
 }  // namespace wharf::archive::test
