@@ -6,7 +6,7 @@
 
 **Cause.** The handle reported a loss once to each thread, and tasks share a thread.
 
-**Fix.** The engine cannot know who shares a handle, so it no longer guesses. The handle commits nothing while it has a lost ticket that nobody has asked about. Node and asyncio ask about each of theirs, and records no longer defer any.
+**Fix.** The engine cannot know who shares a handle, so it no longer guesses. The handle gives out no ticket while it has a lost one that nobody has asked about. At first it refused every commit, and the simulator showed that this stops a cluster whose workers never reopen. Node and asyncio ask about each of theirs, and records no longer defer any.
 
 **Test.** `Nodes.NoCommitFollowsALostDeferredOneThatNobodyHasAskedAbout`.
 

@@ -43,10 +43,17 @@ void Deferrals::settle(WriteGate::Tenure tenure, const std::function<bool(Ticket
       continue;
     }
     const std::lock_guard lock(mutex_);
+    is_loss_new_ = true;
     for (auto [entry, end] = by_token_.equal_range(ticket.token); entry != end; ++entry) {
       if (!std::exchange(entry->second.is_lost, true)) lost_.store(lost_.load() + 1);
     }
   }
+}
+
+bool Deferrals::take_new_loss() {
+  if (!has_untold_loss()) return false;
+  const std::lock_guard lock(mutex_);
+  return std::exchange(is_loss_new_, false);
 }
 
 }  // namespace wharf

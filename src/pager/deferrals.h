@@ -1,8 +1,8 @@
 // The tickets that a handle on a node has given out, for as long as nobody has been told what became of them.
 //
 // A caller may wait for only the last of many tickets. But a failover can take back the earlier ones, and the host can then
-// lead again. Threads, tasks and coroutines share a handle, and one's error tells the others nothing. So the handle commits
-// nothing while it has a lost ticket that nobody has asked about.
+// lead again. Threads, tasks and coroutines share a handle, and one's error tells the others nothing. So the handle gives out
+// no ticket while it has a lost one that nobody has asked about.
 #pragma once
 
 #include <map>
@@ -27,6 +27,7 @@ class Deferrals {
   // Asks `is_kept` about each ticket from before that tenure.
   void settle(WriteGate::Tenure tenure, const std::function<bool(Ticket)>& is_kept);
   bool has_untold_loss() const { return lost_.load() != 0; }
+  bool take_new_loss();  // true once for each
 
  private:
   struct Given {
@@ -41,6 +42,7 @@ class Deferrals {
   std::multimap<uint64_t, Given> by_token_;
   size_t prune_at_ = 0;
   platform::Atomic<uint64_t> lost_{};
+  bool is_loss_new_ = false;
   platform::Atomic<WriteGate::Tenure>
       settle_from_{};  // one past the oldest that may be unsettled, or 0 if none was added
 };

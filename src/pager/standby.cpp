@@ -63,7 +63,8 @@ Fate await_fate_of(Pager& pager, Ticket ticket, const Deadline& deadline) {
   reached("node.reports_lost_deferrals");
   fail(Errc::outcome_unknown, pager.path(),
        "earlier deferred commits of this handle were not confirmed before its primary was replaced, and may "
-       "be lost, so it commits nothing more; open the database again, and read the data to see what to redo");
+       "be lost; this call committed nothing, so read the data to see what to do again, and reopen the "
+       "database to defer more");
 }
 
 }  // namespace
@@ -177,7 +178,8 @@ Finding await_settled(Pager& pager, const std::function<Finding()>& find, const 
   }
 }
 
-void report_lost_deferrals(Pager& pager, const Committer& committer, const Deadline& deadline) {
+void report_lost_deferrals(Pager& pager, const Committer& committer, bool gives_ticket,
+                           const Deadline& deadline) {
   if (!is_node(pager.log().region())) return;
   const auto is_kept = [&](Ticket ticket) {
     if (is_plainly_confirmed(pager, LogPosition{ticket.position})) return true;
@@ -187,7 +189,7 @@ void report_lost_deferrals(Pager& pager, const Committer& committer, const Deadl
   };
   Deferrals& deferrals = pager.outcomes().deferrals();
   deferrals.settle(committer.tenure(), is_kept);
-  if (deferrals.has_untold_loss()) fail_lost_deferrals(pager);
+  if (gives_ticket ? deferrals.has_untold_loss() : deferrals.take_new_loss()) fail_lost_deferrals(pager);
 }
 
 void await_deferred(Pager& pager, const Deadline& deadline) {

@@ -46,7 +46,9 @@ void await_at_least(Pager& pager, const Freshness& freshness);  // until a snaps
 // Returns the first answer of `find` that is not Fate::pending, or its last at the deadline.
 Finding await_settled(Pager& pager, const std::function<Finding()>& find, const Deadline& deadline);
 // Before a transaction is ordered: Errc::outcome_unknown if it must first hear of lost deferred commits (deferrals.h).
-void report_lost_deferrals(Pager& pager, const Committer& committer, const Deadline& deadline);
+// One that gives no ticket vouches only for itself, so just the first of those is refused.
+void report_lost_deferrals(Pager& pager, const Committer& committer, bool gives_ticket,
+                           const Deadline& deadline);
 // For a close: Errc::outcome_unknown unless the handle's last deferred commit is confirmed by the deadline.
 void await_deferred(Pager& pager, const Deadline& deadline);
 // For a commit that was undone here. Errc::not_primary once the history has gone on without it, and else outcome_unknown.

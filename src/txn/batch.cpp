@@ -49,7 +49,7 @@ class Batch final : public PendingCommit {
   // It may append no ticket.
   void run(std::vector<Ticket>& tickets) {
     reached("batch.begins");
-    report_lost_deferrals(engine_.pager(), committer(), deadline_);
+    report_lost_deferrals(engine_.pager(), committer(), true, deadline_);
     workspace_.begin(Mode::writing, Start::ordered);
     rank_.began_at = workspace_.position();
     workspace_.lane().unpin();
