@@ -17,7 +17,8 @@ class WriteGate {
   explicit WriteGate(const Log& log) : log_(log), region_(log.region()), node_(region_->node) {}
 
   Tenure tenure() const { return node_.gate.load() / states; }
-  bool is_open() const { return !awaits_relay(region_) || node_.gate.load() % states == open; }
+  static bool is_open(uint64_t gate) { return gate % states == open; }
+  bool is_open() const { return !awaits_relay(region_) || is_open(node_.gate.load()); }
   bool is_shut() const {
     return awaits_relay(region_) && node_.gate.load() % states == shut;
   }  // more than banned

@@ -233,6 +233,19 @@ TEST_F(Nodes, TheLogKeepsAboutWhatItIsToldToAndWhatIsHeld) {
   EXPECT_LT(bytes, keep_bytes * 2);
 }
 
+TEST_F(Nodes, TheKeptLogCanBeLongerThanTheTableOfGenerations) {
+  start_lagging();
+  a().relay.set_log_keep_bytes(uint64_t{1} << 30);
+  const Region& region = pager_of(a().db).log().region();
+  const Generation last = generation_of(region->log.head.key()) + generations_max + 10;
+  for (uint64_t round = 0; generation_of(region->log.head.key()) < last; ++round)
+    a().put_deferred(key_of(round % 4), patterned(20'000, round));
+  a_.reset();
+  a_.emplace(a_path_);
+  b().follow(a());
+  expect_same_pages();
+}
+
 TEST_F(Nodes, AFullDiskTakesTheKeptLogThoughItIsHeld) {
   if (!may_mount()) GTEST_SKIP() << "it needs a small file system";
   const TempDir small;

@@ -20,6 +20,7 @@ class Injector {
   void at_named_step(const char* name);
   void at_commit();
   void count_named_steps() const;  // once, at the end of the run
+  bool has_reached(std::string_view step) const { return named_steps_.contains(step); }
 
   void heal();                       // ends every pause and disk fault
   void stop();                       // and brings no more

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/extent.h"
+#include "commit/write_gate.h"
 #include "log/record.h"
 #include "shared/region.h"
 
@@ -67,6 +68,12 @@ bool is_truncating(const StoredFile& shared_file, int process) {
     return static_cast<int>(peek(slot.process_id)) == process &&
            Extent::unpack(peek(slot.pages)).end() == UINT32_MAX;
   });
+}
+
+std::optional<std::pair<uint64_t, uint64_t>> open_gate(const StoredFile& shared_file) {
+  const NodeState& node = state_of(shared_file).node;
+  if (!WriteGate::is_open(peek(node.gate))) return std::nullopt;
+  return std::pair(peek(node.gate), peek(node.banned_at));
 }
 
 bool has_unflushed_record(const StoredFile& shared_file, uint64_t offset, uint64_t size) {

@@ -17,6 +17,8 @@ uint64_t backlog_bytes(const StoredFile& shared_file);
 std::optional<int> exclusive_holder(const StoredFile& shared_file);
 // Whether that process has announced a truncate, for which checkpoints wait.
 bool is_truncating(const StoredFile& shared_file, int process);
+// Nothing unless the node admits writes. It differs after any ban.
+std::optional<std::pair<uint64_t, uint64_t>> open_gate(const StoredFile& shared_file);
 // Whether a record that is ordered, and not yet durable, is staged in those bytes.
 bool has_unflushed_record(const StoredFile& shared_file, uint64_t offset, uint64_t size);
 

@@ -25,6 +25,22 @@ void sleeping_flusher(Plan& plan) {
                  {.step = "commit.before_order", .fault = Fault::wake, .one_in = 12}};
 }
 
+// One late write spoils only one copy, so the other rots.
+void sleeping_flusher_on_rot(Plan& plan) {
+  sleeping_flusher(plan);
+  plan.rot_one_in = 20;
+}
+
+// A flusher sleeps past its recheck until another has confirmed its records. The power fails while it writes them.
+void garbled_late_flush(Plan& plan) {
+  cast(plan, {2, 3, 30}, {{update, 1}}, Ending::cut_power);
+  plan.garbles_in_flight = true;
+  plan.script = {{.step = "flush.before_write", .fault = Fault::pause, .one_in = 3},
+                 {.step = "flush.before_publish"},
+                 {.step = "commit.before_order", .fault = Fault::wake},
+                 {.step = "flush.before_sync", .fault = Fault::cut_power}};
+}
+
 // One late write spoils only one copy. So two flushers of the same records sleep, one before each copy, until their
 // segment could be in use again.
 void two_sleeping_flushers(Plan& plan) {
@@ -154,6 +170,8 @@ Scenarios log_scenarios() {
   return {
       {"evicted-tail", evicted_tail},
       {"sleeping-flusher", sleeping_flusher},
+      {"sleeping-flusher-on-rot", sleeping_flusher_on_rot},
+      {"garbled-late-flush", garbled_late_flush},
       {"two-sleeping-flushers", two_sleeping_flushers},
       {"sleeping-staging-reader", sleeping_staging_reader},
       {"reader-across-reset", reader_across_reset},

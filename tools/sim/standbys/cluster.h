@@ -4,6 +4,7 @@
 
 #include "host/real_engine.h"
 #include "protocol/node.h"
+#include "standbys/call.h"
 #include "standbys/ledger.h"
 #include "standbys/network.h"
 #include "workload/copies.h"
@@ -87,8 +88,6 @@ void serve_as_spare(Cluster& cluster, Host& host);
 void serve_as_worker(Cluster& cluster, Host& host);
 
 Options node_options(const Plan& plan);
-// Violates unless a fault or a change of primary may explain it.
-void require_excuse(World& world, const Error& error);
 // Notes those of one confirmed snapshot in the ledger, which compares them with other nodes'.
 void compare_pages(Ledger& ledger, const Database& database);
 

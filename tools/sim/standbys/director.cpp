@@ -54,10 +54,11 @@ class ClusterDirector {
   Process& start(const std::function<void()>& main) {
     Process& process = world_.scheduler.add_process();
     world_.scheduler.add_thread(process, [this, &process, main] {
+      const Call call(world_);
       try {
         main();
       } catch (const Error& error) {
-        require_excuse(world_, error);
+        call.require_excuse(error);
       } catch (const std::exception& error) {
         world_.violate("unexpected exception: ", error.what());
       }
@@ -197,28 +198,6 @@ Options node_options(const Plan& plan) {
   options.create = false;
   options.timeout = std::chrono::nanoseconds(50 * millisecond + 100 * plan.sync_time);
   return options;
-}
-
-void require_excuse(World& world, const Error& error) {
-  world.trace("fails: ", error.what());
-  world.count("error.", to_string(error.code()));
-  const Injector& injector = world.injector;
-  const bool had_trouble = injector.has_had_io_error() || injector.disk_full_since(1);
-  switch (error.code()) {
-    case Errc::conflict:
-    case Errc::busy:
-    case Errc::outcome_unknown:
-    case Errc::not_primary:
-      return;
-    case Errc::io:
-    case Errc::no_space:
-    case Errc::snapshot_expired:
-      if (had_trouble) return;
-      break;
-    default:
-      break;
-  }
-  world.violate("an error has no cause: ", error.what());
 }
 
 void compare_pages(Ledger& ledger, const Database& database) {

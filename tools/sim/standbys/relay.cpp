@@ -59,11 +59,14 @@ class Relay {
   }
 
  private:
-  void tend() try {
+  void tend() {
     tend_at_ = world_.now() + tend_gap;
-    engine_.tend(node_->status());
-  } catch (const Error& error) {
-    require_excuse(world_, error);
+    const Call call(world_);
+    try {
+      engine_.tend(node_->status());
+    } catch (const Error& error) {
+      call.require_excuse(error);
+    }
   }
 
   bool wants_link_to(const Host& peer) const {

@@ -2,6 +2,7 @@
 #include "base/scope_exit.h"
 #include "standbys/cluster.h"
 #include "wharf/operations.h"
+#include "workload/excuses.h"
 
 namespace wharf::sim {
 namespace {
@@ -21,10 +22,11 @@ class NodeClient {
 
   void run() {
     while (!cluster_.is_ending && !random_.one_in(cluster_.has_light_work ? 0 : 40)) {
+      Call call(world_);
       try {
-        cluster_.has_light_work ? act_lightly() : act();
+        cluster_.has_light_work ? act_lightly() : act(call);
       } catch (const Error& error) {
-        require_excuse(world_, error);
+        call.require_excuse(error);
       }
       const Nanos usual = world_.plan.sync_time + 100 * microsecond;
       const bool rests = world_.actions_left <= 0 || database_.role().role == Role::standby;
@@ -36,14 +38,17 @@ class NodeClient {
   }
 
  private:
-  void act() {
+  void act(Call& call) {
     // Once the faults have stopped, it writes only until one more commit has been acknowledged.
     const uint64_t choice = world_.actions_left < 0 ? 20 + random_.below(12) : random_.below(32);
     if (choice == 1) return write_many();
     if (choice < 17) return write(choice);
     if (choice < 19) return load();
-    if (choice < 20)
-      return void(compact(database_, {.snapshot_wait = std::chrono::milliseconds(5), .pace = {0}}));
+    if (choice < 20) {
+      const std::chrono::milliseconds wait(5);
+      call.set_timeout(wait);
+      return void(compact(database_, {.snapshot_wait = wait, .pace = {0}}));
+    }
     if (choice < 22) return world_.archivist.archive(database_);
     if (choice < 25) return read();
     if (choice < 27) return ask_about_ticket();
@@ -180,9 +185,8 @@ class NodeClient {
       if (database_.poll(ticket)) ledger_.note_seen(state);
       return;
     } catch (const Error& error) {
-      if (error.code() != Errc::outcome_unknown || world_.injector.has_had_io_error() ||
-          world_.injector.disk_full_since(1))
-        throw;
+      if (says_forgotten(error) && has_forgotten_epochs(world_)) return;
+      if (!says_lost(error) && !says_forgotten(error)) throw;
     }
     if (was_seen_here) world_.violate("the ticket of state ", state, " is not confirmed where that was seen");
   }

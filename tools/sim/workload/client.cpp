@@ -422,10 +422,9 @@ void Client::ask_about_any_ticket() {
     // An onlooker can tell that a commit is lost before any recovery has begun.
     const bool is_too_early = record.epoch == history.epoch() && !world_.scheduler.process().looks_on;
     if (error.code() != Errc::outcome_unknown || is_too_early) throw;
+    if (!says_lost(error) && !says_forgotten(error)) throw;
     if (record.epoch == history.epoch()) history.note_called_lost(record.position);
-    const bool was_refused = std::string_view(error.what()).find("with ticket") != std::string_view::npos;
-    if (was_refused && must_be_known && !world_.injector.has_had_io_error() &&
-        !world_.injector.disk_full_since(1))
+    if (must_be_known && (says_lost(error) || !has_forgotten_epochs(world_)))
       world_.violate("transaction ", record.id, " is durable, but its ticket was refused: ", error.what());
     return;
   }

@@ -52,10 +52,8 @@ bool excused(const World& world, const Error& error, const Attempt& attempt) {
              (attempt.may_wait_for_exclusive && injector.exclusive_paused_since(attempt.start)) ||
              held_up_by_truncate(world, attempt);
     case Errc::outcome_unknown:  // not for a full disk: a commit makes sure of its space first
-      // It may have seen only an earlier epoch, which a full or failing disk can make the history forget.
-      if (attempt.asks_about_what_was_seen &&
-          std::string_view(error.what()).find("no longer known") != std::string_view::npos)
-        return injector.disk_full_since(1) || injector.has_had_io_error();
+      // It may have seen only an earlier epoch.
+      if (says_forgotten(error)) return attempt.asks_about_what_was_seen && has_forgotten_epochs(world);
       return may_time_out(world, attempt) || interrupted ||
              full_disk_keeps_log_in_doubt(world, error, attempt);
     case Errc::interrupted:
@@ -97,6 +95,19 @@ bool checkpoint_should_have_had_room(const World& world, const Error& error) {
 }
 
 }  // namespace
+
+bool says_forgotten(const Error& error) {
+  return std::string_view(error.what()).find("no longer known") != std::string_view::npos;
+}
+
+bool says_lost(const Error& error) {
+  return !says_forgotten(error) && std::string_view(error.what()).find("with ticket") != std::string_view::npos;
+}
+
+bool has_forgotten_epochs(const World& world) {
+  const Injector& injector = world.injector;
+  return injector.has_reached("history.forgets") && (injector.disk_full_since(1) || injector.has_had_io_error());
+}
 
 void require_excuse(World& world, const Error& error, const Attempt& attempt) {
   world.count("error.", to_string(error.code()));

@@ -36,4 +36,10 @@ class ExclusiveScope {
 // Returns only if the error is justified.
 void require_excuse(World& world, const Error& error, const Attempt& attempt);
 
+// The two final answers that a ticket can get in place of a confirmation.
+bool says_forgotten(const Error& error);
+bool says_lost(const Error& error);
+// Whether a full or failing disk has kept an epoch out of the history.
+bool has_forgotten_epochs(const World& world);
+
 }  // namespace wharf::sim
