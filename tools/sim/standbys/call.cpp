@@ -5,7 +5,11 @@
 
 namespace wharf::sim {
 
-Call::Call(World& world) : world_(world), start_(world.now()), timeout_(node_options(world.plan).timeout), gate_at_start_(gate()) {}
+Call::Call(World& world)
+    : world_(world),
+      start_(world.now()), snapshot_start_(start_),
+      timeout_(node_options(world.plan).timeout),
+      gate_at_start_(gate()) {}
 
 Call::Gate Call::gate() const {
   const StoredFile* memory = world_.memory_of(world_.scheduler.process());
@@ -24,7 +28,8 @@ bool Call::is_excused(const Error& error) const {
       return true;
     case Errc::busy:
       // A checkpoint passes on the cause of a commit's doubt.
-      if (std::string_view(error.what()).find("until its last commits are confirmed") == std::string_view::npos)
+      if (std::string_view(error.what()).find("until its last commits are confirmed") ==
+          std::string_view::npos)
         return timed_out;
       [[fallthrough]];
     case Errc::outcome_unknown:
@@ -36,7 +41,7 @@ bool Call::is_excused(const Error& error) const {
     case Errc::no_space:
       return disk_was_full;
     case Errc::snapshot_expired:
-      return disk_failed || disk_was_full;
+      return injector.io_error_since(snapshot_start_) || injector.disk_full_since(snapshot_start_);
     default:
       return false;
   }

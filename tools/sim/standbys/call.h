@@ -13,6 +13,7 @@ class Call {
  public:
   explicit Call(World& world);  // which begins now
   void set_timeout(std::chrono::nanoseconds timeout) { timeout_ = timeout; }
+  void use_snapshot_from(Nanos time) { snapshot_start_ = time; }
 
   // Violates unless a fault, a change of role or a whole timeout during the call explains it.
   void require_excuse(const Error& error) const;
@@ -25,6 +26,7 @@ class Call {
 
   World& world_;
   Nanos start_;
+  Nanos snapshot_start_;
   std::chrono::nanoseconds timeout_;
   Gate gate_at_start_;
 };

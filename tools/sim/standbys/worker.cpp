@@ -50,7 +50,7 @@ class NodeClient {
       return void(compact(database_, {.snapshot_wait = wait, .pace = {0}}));
     }
     if (choice < 22) return world_.archivist.archive(database_);
-    if (choice < 25) return read();
+    if (choice < 25) return read(call);
     if (choice < 27) return ask_about_ticket();
     if (choice < 29) return compare_pages(ledger_, database_);
     if (choice < 31) return watch();
@@ -158,7 +158,9 @@ class NodeClient {
     return snapshot;
   }
 
-  void read() {
+  void read(Call& call) {
+    const Nanos held_since = std::exchange(held_since_, world_.now());
+    if (held_) call.use_snapshot_from(held_since);
     const State newest = ledger_.newest_seen();
     if (std::optional<Snapshot> held = std::exchange(held_, std::nullopt)) ledger_.check_rows(*held, table_);
     if (!cluster_.by_quorum || random_.one_in(2)) {
@@ -213,6 +215,7 @@ class NodeClient {
   Database database_;
   Table table_;
   std::optional<Snapshot> held_;
+  Nanos held_since_ = 0;
   State seen_ = 0;  // through this handle
 };
 

@@ -101,12 +101,14 @@ bool says_forgotten(const Error& error) {
 }
 
 bool says_lost(const Error& error) {
-  return !says_forgotten(error) && std::string_view(error.what()).find("with ticket") != std::string_view::npos;
+  return !says_forgotten(error) &&
+         std::string_view(error.what()).find("with ticket") != std::string_view::npos;
 }
 
 bool has_forgotten_epochs(const World& world) {
   const Injector& injector = world.injector;
-  return injector.has_reached("history.forgets") && (injector.disk_full_since(1) || injector.has_had_io_error());
+  return injector.has_reached("history.forgets") &&
+         (injector.disk_full_since(1) || injector.has_had_io_error());
 }
 
 void require_excuse(World& world, const Error& error, const Attempt& attempt) {
