@@ -7,7 +7,8 @@ namespace wharf::sim {
 
 Call::Call(World& world)
     : world_(world),
-      start_(world.now()), snapshot_start_(start_),
+      start_(world.now()),
+      snapshot_start_(start_),
       timeout_(node_options(world.plan).timeout),
       gate_at_start_(gate()) {}
 

@@ -146,7 +146,16 @@ class NodeClient {
       if (random_.one_in(50))
         world_.scheduler.sleep(static_cast<Nanos>(random_.scaled(microsecond, 100 * millisecond)));
     }
+    if (world_.plan.seed % 4 == 3) {
+      sleep_until(Role::standby);
+      sleep_until(Role::primary);
+    }
     loader->commit();
+  }
+
+  // Or until the faults stop.
+  void sleep_until(Role role) {
+    while (world_.actions_left > 0 && database_.role().role != role) world_.scheduler.sleep(2 * millisecond);
   }
 
   Snapshot checked(Snapshot snapshot, State must_see) {
