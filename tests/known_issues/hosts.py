@@ -312,7 +312,8 @@ def set_up(made, *options, etcd=None):
     """The first host becomes the primary, with the row k = first in the table t. It returns once the status
     has no problem."""
     must("put", made[0].db, "t", "k", "first")
-    must("cluster", "init", made[0].db, "--key-out", "key", *(["--etcd", etcd.url] if etcd else ["--lagging"]))
+    kind = ["--etcd", etcd.url] if etcd else ["--lagging"]
+    must("cluster", "init", made[0].db, "--key-out", "key", *kind)
     for host in made:
         host.start(*options)
     await_(lambda: primary_of(made, len(made) - 1), "the cluster is well")
