@@ -109,7 +109,7 @@ void Archiver::stream(bool insists) {
     }
     head_ = streamer_.head();
     is_in_charge_ = has_succeeded && !streamer_.is_leaving_it_to_another();
-    is_out_of_room_ = lack_of_room && (moves_ != 0 || news.has_moved);  // so the place has admitted it
+    is_out_of_room_ = lack_of_room && streamer_.is_admitted();
     moves_ += news.has_moved ? 1 : 0;
     if (news.has_moved) footing_ = {head_.base_time};
     footing_.log_bytes += news.bytes;

@@ -9,6 +9,7 @@
 
 #include "archive/names.h"
 #include "archive/store.h"
+#include "base/scope_exit.h"
 #include "files/pending_file.h"
 #include "platform/output.h"
 
@@ -59,18 +60,28 @@ void make_folder(const fs::path& folder, mode_t mode, std::optional<uid_t> owner
 }
 
 // It leaves a folder that is not empty. Another pruning may have removed any of them, or the folder that they are in.
-// On a file system with no journal, a name that a power cut brings back takes over whatever has reused its inode. Hence the sync.
+// On a file system with no journal, a name that a power cut brings back takes over whatever has reused its inode.
+// So each inode is held until its name's removal is durable.
 void remove_from(const fs::path& folder, const std::vector<fs::path>& names, int flags) try {
+  constexpr size_t held_max = 128;
   const OpenFolder opened(folder);
+  std::vector<int> held;
   const auto try_remove = [&](const fs::path& name) {
+    if (const int inode = openat(opened.descriptor(), name.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC);
+        inode >= 0)
+      held.push_back(inode);
     if (unlinkat(opened.descriptor(), name.c_str(), flags) == 0) return true;
     const std::error_code error = last_error();
     if (error.value() != ENOENT && error.value() != ENOTEMPTY && error.value() != ENOTDIR)
       check(error, folder / name, "remove");
     return false;
   };
-  if (std::ranges::count_if(names, try_remove) != 0)
-    platform::sync_directory_of((folder / names.front()).string());
+  for (size_t at = 0; at < names.size(); at += held_max) {
+    const ScopeExit let_go([&]() noexcept { std::ranges::for_each(std::exchange(held, {}), close); });
+    if (std::ranges::count_if(std::span(names).subspan(at, std::min(held_max, names.size() - at)),
+                              try_remove) != 0)
+      platform::sync_directory_of((folder / names.front()).string());
+  }
 } catch (const Error&) {
   if (fs::exists(folder)) throw;
 }

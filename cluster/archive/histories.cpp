@@ -29,7 +29,14 @@ Stretch stretch_to(Catalog& catalog, const End& end) {
 bool parted_after_the_end_of(Catalog& catalog, const Stretch& later, const Stretch& earlier) {
   const auto is_shared = [&](CommitId commit) { return catalog.is_on(earlier.path, commit); };
   const std::vector<Path::Step>& steps = later.path.steps;
-  if (steps.empty()) return false;
+  if (steps.empty()) {
+    const Path::Step* other = earlier.path.step_with(later.end.commit.number);
+    const bool is_own = other != nullptr
+                            ? other->object->name.tag != later.end.tag
+                            : earlier.first.number == later.first.number && earlier.first != later.first;
+    return is_own && later.first_serial >= earlier.end.serial && !later.path.bases.empty() &&
+           later.path.bases.front()->name.times.low >= earlier.end.time;
+  }
   auto step = std::ranges::partition_point(
       steps, [&](const Path::Step& each) { return is_shared(each.object->name.parent); });
   if (step != steps.begin()) --step;
@@ -42,7 +49,10 @@ bool parted_after_the_end_of(Catalog& catalog, const Stretch& later, const Stret
 
 bool takes_place_of(Catalog& catalog, const Stretch& later, const Stretch& earlier) {
   const bool follows_gap = later.first.number > earlier.end.commit.number;
-  if (follows_gap && later.first.epoch == earlier.end.tag) return true;  // an epoch has one line of commits
+  // An epoch has one line of commits, but a database may have been taken back along it.
+  if (follows_gap && later.first.epoch == earlier.end.tag && later.end.serial > earlier.end.serial &&
+      later.end.time > earlier.end.time)
+    return true;
   if (follows_gap || later.first == earlier.end.point())
     return later.first_serial >= earlier.end.serial && later.end.serial > earlier.end.serial;
   return parted_after_the_end_of(catalog, later, earlier);
@@ -65,11 +75,20 @@ std::vector<End> latest_among(Catalog& catalog, const std::vector<End>& ends) {
   return latest.empty() ? ends : latest;
 }
 
+std::vector<Sequel> sequels_after(Catalog& catalog, CommitNumber number) {
+  std::vector<Sequel> sequels;
+  for (const End& end : catalog.ends()) {
+    const CommitNumber first = end.commit.number > number ? stretch_to(catalog, end).first.number : 0;
+    if (first > number) sequels.push_back({first, end.time});
+  }
+  return sequels;
+}
+
 bool may_have_gone_on(Catalog& catalog, const Moment& commit) {
   return std::ranges::any_of(catalog.ends(), [&](const End& end) {
     if (end.commit.number <= commit.number || end.time <= commit.time) return false;
     const Stretch stretch = stretch_to(catalog, end);
-    return stretch.first.number > commit.number || catalog.is_on(stretch.path, id_of(commit));
+    return stretch.first.number >= commit.number || catalog.is_on(stretch.path, id_of(commit));
   });
 }
 

@@ -9,6 +9,13 @@ namespace wharf::archive {
 // There are several if copies of the database were in use at once.
 std::vector<End> latest_among(Catalog& catalog, const std::vector<End>& ends);
 
+// A stretch of the archive that begins after a gap, and so may follow any commit up to its first.
+struct Sequel {
+  CommitNumber first;
+  RecordTime end_time;
+};
+std::vector<Sequel> sequels_after(Catalog& catalog, CommitNumber number);
+
 // Whether the archive has later commits that follow this one, or may follow it across a gap.
 bool may_have_gone_on(Catalog& catalog, const Moment& commit);
 

@@ -1,6 +1,5 @@
 #include "archive/log_streamer.h"
 
-#include "archive/histories.h"
 #include "ops/backup_format.h"
 #include "pager/standby.h"
 
@@ -66,6 +65,7 @@ bool follows_another_clock(const Pager& pager) {
 void LogStreamer::run_round(RecordTime base_time, bool insists) {
   // A head does not show that the rest is there: this archiver may have written it just after the place was emptied.
   if (!admitted_ || !store_.get(admitted_->text())) {
+    admitted_.reset();
     admitted_ = admit(store_, pager_);
     if (has_end_) doubt_base();
   }
@@ -79,6 +79,8 @@ void LogStreamer::run_round(RecordTime base_time, bool insists) {
     if (is_cut_off) throw Error(*is_cut_off);
     find_end();
   }
+  if (head_.last.number >= awaited_.number || tap_.confirmed().commit < awaited_.number)
+    awaited_ = {tap_.confirmed().commit, record_time_now()};
   const bool is_standby = follows_another_clock(pager_),
              has_all = head_.last.number >= tap_.confirmed().commit;
   // While nothing is committed, a standby may know too little of the primary's clock to keep the reach up.
@@ -120,6 +122,11 @@ void LogStreamer::heed(const std::optional<Head>& stored) {
   if (before && stored->writer == before->writer && stored->serial < before->serial) doubt_base();
   if (!has_end_ || !is_anothers_news || stored->last.number < head_.last.number || holds != Holds::yes)
     return;
+  // Only a copy's archiver can say that there was no further commit at a time when this one had seen one.
+  if (stored->last.number < awaited_.number && stored->reach.time > awaited_.seen) {
+    leaves_until_ = 0;
+    return;
+  }
   if (before) leaves_until_ = platform::now() + interval_ * 5 / 4;
   go_on_from(*stored);
 }
@@ -176,20 +183,35 @@ void LogStreamer::find_end() {
   if (may_be_old_copy || may_have_gone_on(catalog, head_.last))
     head_.last.time = std::max(head_.last.time, by_writers_clock({record_time_now()}, head_.last).time);
   if (stored_ && !stored_->last.is_same_commit(head_.last)) news_.bytes += keep_reach(catalog, *stored_);
+  sequels_ = sequels_after(catalog, head_.last.number);
   has_end_ = news_.has_moved = true;
   leaves_until_ = 0;
+}
+
+// Whether these files only seem to have stood still until then, since they were put back.
+bool LogStreamer::was_set_aside(const Moment& commit, RecordTime until) const {
+  return std::ranges::any_of(sequels_, [&](const Sequel& sequel) {
+    return commit.number <= sequel.first && Range{commit.time, until}.has(sequel.end_time);
+  });
 }
 
 void LogStreamer::write_commits(Reach reach) {
   for (;;) {
     writer_.begin(head_.last);
-    tap_.for_each_after(head_.last, std::bind_front(&LogWriter::try_add, &writer_));
+    RecordTime back_at = 0;
+    tap_.for_each_after(head_.last, [&](const Moment& commit, std::span<const ForeignEntry> entries) {
+      if (!writer_.empty() && was_set_aside(writer_.last(), commit.time)) back_at = commit.time;
+      return back_at == 0 && writer_.try_add(commit, entries);
+    });
     if (writer_.empty()) return;
     const bool is_last = writer_.last().number == tap_.confirmed().commit;
+    Reach its_reach = is_last ? by_writers_clock(reach, writer_.last()) : Reach();
+    if (is_last && was_set_aside(writer_.last(), UINT64_MAX))
+      back_at = its_reach.time != 0 ? std::exchange(its_reach.time, 0) : record_time_now();
     news_.bytes +=
-        writer_.put(store_, ++head_.serial, is_last ? by_writers_clock(reach, writer_.last()) : Reach(),
-                    pager_.log().region()->checkpoint.features.load());
+        writer_.put(store_, ++head_.serial, its_reach, pager_.log().region()->checkpoint.features.load());
     head_.last = writer_.last();
+    head_.last.time = std::max(head_.last.time, back_at);
     head_.reach = {};
   }
 }

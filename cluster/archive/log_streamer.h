@@ -4,7 +4,7 @@
 // late it comes, and archivers need no lock. They leave the work to each other only to save space.
 #pragma once
 
-#include "archive/objects.h"
+#include "archive/histories.h"
 
 namespace wharf::archive {
 
@@ -35,6 +35,7 @@ class LogStreamer {
   const Head& head() const { return head_; }
   // By this host's clock, when the archive last had every commit, if the head's reach is by another's. Else 0.
   RecordTime caught_up_at() const { return caught_up_at_; }
+  bool is_admitted() const { return admitted_.has_value(); }
   bool is_leaving_it_to_another() const { return platform::now() < leaves_until_; }
 
  private:
@@ -43,6 +44,7 @@ class LogStreamer {
   void go_on_from(const Head& stored);
   void find_end();
   Reach by_writers_clock(Reach reach, const Moment& last);
+  bool was_set_aside(const Moment& commit, RecordTime until) const;
   void write_commits(Reach reach);
   bool is_head_due() const;
 
@@ -56,7 +58,13 @@ class LogStreamer {
   bool has_end_ = false;        // whether the head's last commit is one to go on from
   std::optional<Head> stored_;  // as last read or written
   platform::Nanos leaves_until_ = 0;
-  bool has_rival_ = false;  // whether it has seen the head of another history
+  // A confirmed commit that the archive lacked when this archiver saw it.
+  struct Awaited {
+    CommitNumber number = 0;
+    RecordTime seen = 0;
+  } awaited_;
+  bool has_rival_ = false;       // whether it has seen the head of another history
+  std::vector<Sequel> sequels_;  // to the commit from which it went on
   platform::Nanos round_began_ = 0;
   RecordTime caught_up_at_ = 0;
   // The clock that dated that commit had reached `time` when this host's steady clock showed `seen`.

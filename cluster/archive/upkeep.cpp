@@ -110,7 +110,9 @@ class Pruner {
     }
     // Until the latest commit has a base, the latest that can be restored stays too.
     for (const std::vector<End>& some : {ends, restorable}) {
-      for (const End& end : latest_among(catalog_, some)) kept_ends_.insert(end.commit);
+      const std::vector<End> latest = latest_among(catalog_, some);
+      for (const End& end : latest) kept_ends_.insert(end.commit);
+      pruned_.histories = latest.size();
     }
     // A copy that was put back goes on from its head, which need not be an end.
     for (const auto& [name, head] : catalog_.heads()) {

@@ -13,6 +13,7 @@ struct Pruned {
   uint64_t objects = 0;
   uint64_t bytes = 0;
   uint64_t held_objects = 0;  // that would have gone too, but for a hold or a write that may be under way
+  uint64_t histories = 0;     // that stay since each could be the latest
 };
 
 RecordTime time_ago(std::chrono::milliseconds age);

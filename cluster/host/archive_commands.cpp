@@ -81,13 +81,16 @@ void prune_archive(const Given& given) {
     fail(Errc::invalid_argument, given.since, "is yet to come, so nothing was pruned");
   const Pruned pruned = prune(*open_store(given.store), since, given.is_dry_run);
   cli::report_done(fmt::format(
-      "{} {} objects of {}{}\n", given.is_dry_run ? "would remove" : "removed", pruned.objects,
+      "{} {} objects of {}{}{}\n", given.is_dry_run ? "would remove" : "removed", pruned.objects,
       cli::size_text(static_cast<double>(pruned.bytes)),
       pruned.held_objects == 0
           ? ""
           : fmt::format(
                 "; {} more stay for a restore or a write that is under way, or that was within 10 minutes",
-                pruned.held_objects)));
+                pruned.held_objects),
+      pruned.histories < 2
+          ? ""
+          : fmt::format("; {} histories stay, since each could be the latest", pruned.histories)));
 }
 
 int show_status(const Given& given) {

@@ -38,11 +38,13 @@ std::optional<Status> read_status(const platform::Path& path, uint64_t seed) {
 void for_each_status(const platform::Path& main,
                      const std::function<void(const platform::Path&, const Status&)>& visit) {
   for (const platform::Path& path : platform::neighbours_of(main)) {
-    if (!path.name().starts_with(prefix_for(main))) continue;
+    const std::string prefix = prefix_for(main);
+    if (!path.name().starts_with(prefix) || path.name().size() != prefix.size() + place_digits ||
+        path.name().find_first_not_of("0123456789abcdef", prefix.size()) != std::string_view::npos)
+      continue;
     if (const std::optional<Status> status = read_status(path, checksum(main.name()))) {
       visit(path, *status);
-    } else if (main.name().size() < name_bytes_max &&
-               path.name().size() == prefix_for(main).size() + place_digits) {
+    } else if (main.name().size() < name_bytes_max) {
       visit(path,
             {.figures = {}, .place = std::string(path.name()), .last_error = "", .is_unreadable = true});
     }

@@ -48,8 +48,8 @@ void keep_log_of_lone(Pager& pager, uint64_t bytes) try {
   Recorder recorder(pager);
   if (!is_node(region) && kib != 0) recorder.become_node({NodeSettings::has_left, kib});
   const NodeSettings now = node_settings(region);
-  if (now.is_member()) return;
-  // Another archiver may have ordered that, and a crash would take back the digest with which the log begins.
+  // Another archiver or a relay may have ordered that, and a crash would take back the digest with which the log begins.
+  if (now.is_member()) return recorder.sync();
   if (now.keep_kib == kib) return recorder.sync();
   reached("tap.sets_kept_log");
   recorder.change_durably([&](NodeRecord& node) {

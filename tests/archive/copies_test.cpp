@@ -3,6 +3,8 @@
 
 #include <fstream>
 
+#include "api/state.h"
+#include "archive/log_streamer.h"
 #include "fixture.h"
 #include "wharf/operations.h"
 
@@ -128,6 +130,80 @@ TEST_F(Archive, GetsTheCommitsInALogThatMustTakeNoNewRows) {
     take_base();
     expect_restores(lacked);
   }
+}
+
+TEST_F(Copies, AnUndoneHistoryDoesNotBecomeTheLatestByPruning) {
+  const State good = write();
+  take_base();
+  write();
+  take_base();
+  database_.reset();
+  expect_command({"restore", path_, "--replace", "--archive", place_, "--until", good.point}, 0);
+  take_base();
+  expect_command({"archive", "prune", place_, "--keep", "0s"}, 0, "2 histories");
+  expect_command(restoring("latest"), 2, good.point);
+}
+
+TEST_F(Copies, OneWhoseOwnCommitsAreAllInItsBaseTakesOver) {
+  const State good = write();
+  take_base();
+  const State bad = write(20);
+  take_base();
+  database_.reset();
+  expect_command({"restore", path_, "--replace", "--archive", place_, "--until", good.point}, 0);
+  const State mended = write();
+  take_base();
+  expect_restores("latest", mended);
+  expect_command({"archive", "prune", place_, "--keep", "0s"}, 0);
+  expect_command(restoring(bad.point), 1);
+}
+
+TEST_F(Copies, OneThatIsPutBackAheadOfTheArchiveAnswersForNoUndoneTime) {
+  for (const bool commits_first : {false, true}) {
+    write();
+    take_base();
+    const State copied = write();
+    copy("live", "old");
+    const State undone = write();
+    database_.reset();
+    expect_command({"archive", "forget", path_}, 0);
+    write();
+    take_base();
+    copy("old", "live");
+    if (commits_first) write();
+    take_base();
+    expect_command(restoring(undone.time), 1);
+    expect_restores(copied.point, copied);
+    fs::remove_all(place_);
+  }
+}
+
+TEST_F(Archive, TakesNoFileOfANeighbourForAStatus) {
+  write();
+  const Database neighbour = create_small(path_ + "-archive-jan");
+  take_base();
+  expect_command({"archive", "status", path_, "--max-lag", "3600"}, 0);
+}
+
+TEST_F(Copies, AnArchiverDoesNotLeaveItsWorkToAnIdleCopys) {
+  write();
+  take_base();
+  copy("live", "clone");
+  const Database clone = Database::open(directory_.file("clone/port.db"));
+  const auto pager_of = [](const Database& each) -> Pager& {
+    return Database::State::engine_behind(each).pager();
+  };
+  const std::unique_ptr<Store> store = open_store({.place = place_});
+  const platform::Nanos interval = 3600 * platform::second;
+  LogStreamer ours(pager_of(database()), *store, interval), clones(pager_of(clone), *store, interval);
+  ours.run_round(0, false);
+  const State last = write();
+  for (int round = 0; round < 2; ++round) {
+    const State later(database());  // lets the clock move on
+    clones.run_round(0, true);
+    ours.run_round(0, false);
+  }
+  expect_restores("latest", last);
 }
 
 }  // namespace

@@ -914,6 +914,16 @@ TEST_F(Nodes, ASecondArchiverBeginsOnlyOnceTheFirstOnesOpeningIsDurable) {
   EXPECT_GE(database.stats().durable, opening);
 }
 
+TEST_F(Nodes, AnArchiverBeginsOnlyOnceARelaysOpeningIsDurable) {
+  const std::string path = dir_.file("c");
+  Database database = Database::open(path, node_options());
+  put_rows(database, "t", first_rows_);
+  const std::unique_ptr<Child> relay = stop_child_at("flush.before_write", [&] { Node(path).sync(); });
+  const Position opening = database.stats().ordered;
+  replica::keep_log_of_lone(pager_of(database), 1 << 20);
+  EXPECT_GE(database.stats().durable, opening);
+}
+
 TEST_F(Nodes, AnIncrementOfFilesThatWerePutBackRestoresNothingThatTheyLack) {
   const std::string path = dir_.file("c"), older = dir_.file("older");
   put_rows(Database::open(path, node_options()), "t", first_rows_);
