@@ -6,6 +6,7 @@
 #include "base/fail.h"
 #include "base/hooks.h"
 #include "files/side_files.h"
+#include "files/sqlite_neighbours.h"
 #include "log/record.h"
 #include "platform/output.h"
 
@@ -182,6 +183,7 @@ void PendingFile::publish(const Claim& claim) {
   while (!published_) {
     replaced.reset();
     replaced = claim();
+    set_sqlite_logs_aside(file_, path_);
     reached("pending_file.before_rename");
     check_is_ours();
     if (!replaced) {

@@ -14,14 +14,20 @@ using platform::File;
 // These numbers are from https://sqlite.org/fileformat.html.
 constexpr platform::ByteRange sqlite_locks{0x40000000, 512};
 
-bool is_sqlite_log(const File& file) {
+enum class Content { foreign, blank, pages };
+
+// A connection to the earlier file may have a blank one open, and fill it later.
+Content content_of(const File& file) {
   std::array<char, 4> bytes{};
   file.read(0, bytes);
   const std::string_view start(bytes.data(), bytes.size());
-  return start == "\x37\x7f\x06\x82" || start == "\x37\x7f\x06\x83" || start == "\xd9\xd5\x05\xf9";
+  if (start == "\x37\x7f\x06\x82" || start == "\x37\x7f\x06\x83" || start == "\xd9\xd5\x05\xf9")
+    return Content::pages;
+  const bool is_spent_journal = file.path().name().ends_with("-journal") && bytes == decltype(bytes){};
+  return is_spent_journal || file.status().size == 0 ? Content::blank : Content::foreign;
 }
 
-void set_aside(const File& log) {
+void set_aside(const File& log, Content content) {
   try {
     for (int number = 1;; ++number) {
       if (platform::rename_to_free_name(log.path(),
@@ -30,6 +36,7 @@ void set_aside(const File& log) {
     }
   } catch (const Error& error) {
     if (!log.has_its_name()) return;  // another opener was first
+    if (content == Content::blank && platform::may_be_a_strangers(log.path())) return;
     fail(error.code(), log.path(),
          "SQLite left this file, and any SQLite program would write it over the database; move it away (",
          error.what(), ")");
@@ -48,14 +55,15 @@ SqliteLockout::~SqliteLockout() {
   std::ignore = succeeds([&] { main_.unlock(sqlite_locks.offset, sqlite_locks.size); });
 }
 
-void set_sqlite_logs_aside(const File& main) {
+void set_sqlite_logs_aside(const File& file, const platform::Path& name) {
   for (const char* const ending : {"-wal", "-journal"}) {
     const std::optional<File> log =
-        File::open_found(platform::sibling_path(main.path(), ending), platform::Access::read);
+        File::open_found(platform::sibling_path(name, ending), platform::Access::read);
+    const Content content = log ? content_of(*log) : Content::foreign;
     // If a SQLite file has taken our name, the log is that file's.
-    if (!log || !is_sqlite_log(*log) || !main.has_its_name()) continue;
-    set_aside(*log);
-    main.sync_directory(main.path());
+    if (!log || content == Content::foreign || !file.has_its_name()) continue;
+    set_aside(*log, content);
+    file.sync_directory(name);
   }
 }
 

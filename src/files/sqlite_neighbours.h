@@ -18,7 +18,8 @@ class SqliteLockout {
   const platform::File& main_;
 };
 
-// Renames a "-wal" or "-journal" that SQLite left from an earlier file of this name. It may hold that file's last commits.
-void set_sqlite_logs_aside(const platform::File& main);
+// Renames a "-wal" or "-journal" that SQLite left from an earlier file called `name`, which `file` has or is about to
+// take. It may hold that file's last commits.
+void set_sqlite_logs_aside(const platform::File& file, const platform::Path& name);
 
 }  // namespace wharf

@@ -24,6 +24,15 @@ TEST_F(Neighbours, AnOldLogOrJournalOfSqlitesIsSetAside) {
   }
 }
 
+TEST_F(Neighbours, ALogThatAnOldConnectionFillsLaterIsSetAsideToo) {
+  const SqlConnection old(dir_.file("app"), "unix");
+  old.run("pragma journal_mode = wal; create table u(n); pragma wal_checkpoint(truncate)");
+  fs::rename(dir_.file(), dir_.file("app"));
+  SqlConnection(dir_.file("app")).run("update t set n = 1");
+  old.run("insert into u values(zeroblob(5000))");
+  EXPECT_EQ(code_of(SqlConnection(dir_.file("app"), "unix"), "select * from u"), SQLITE_NOTADB);
+}
+
 TEST_F(Neighbours, AnEmptyFileThatSqliteHasLockedStaysSqlites) {
   const SqlConnection plain(dir_.file("new"), "unix");
   plain.run("begin; create table u(n)");

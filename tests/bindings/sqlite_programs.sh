@@ -50,6 +50,11 @@ converting() {
   local crash=".system kill -KILL \$PPID"
   sqlite3 logged.old "pragma journal_mode = wal; $fill" "$crash" || [[ -s logged.old-wal ]]
   sqlite3 torn.old "$fill; pragma cache_size = 5; begin; update t set v = null" "$crash" || [[ -s torn.old-journal ]]
+  for name in backup restored salvaged; do cp logged.old-wal $name-wal; done
+  "$wharf" backup 512.db backup
+  "$wharf" restore restored backup
+  "$wharf" salvage 512.db salvaged
+  for name in backup restored salvaged; do refused 26 'not a database' sqlite3 $name 'select 1 from t limit 1'; done
   for name in logged torn; do
     "$wharf" import $name.db $name.old
     same "$(preloaded sqlite3 $name.db 'select count(v) from t; pragma integrity_check' | xargs)" "9001 ok"
