@@ -15,7 +15,7 @@ MainFile& main_of(sqlite3_file* file) {
 }
 
 constexpr sqlite3_io_methods main_methods{
-    .iVersion = 1,
+    .iVersion = 3,
     .xClose = [](sqlite3_file* file) { return delete &main_of(file), SQLITE_OK; },
     .xRead =
         [](sqlite3_file* file, void* out, int bytes, sqlite3_int64 offset) {
@@ -54,7 +54,13 @@ constexpr sqlite3_io_methods main_methods{
     .xDeviceCharacteristics =
         [](sqlite3_file*) {
           return SQLITE_IOCAP_SAFE_APPEND | SQLITE_IOCAP_SEQUENTIAL | SQLITE_IOCAP_POWERSAFE_OVERWRITE;
-        }};
+        },
+    .xFetch =
+        [](sqlite3_file* file, sqlite3_int64, int, void** page) {
+          *page = nullptr;
+          return guarded(SQLITE_IOERR_LOCK, [&] { return main_of(file).note_fetch(), SQLITE_OK; });
+        },
+    .xUnfetch = [](sqlite3_file*, sqlite3_int64, void*) { return SQLITE_OK; }};
 
 int close_journal(sqlite3_file* file) {
   std::string& journal = main_of(file).journal();

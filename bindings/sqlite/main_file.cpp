@@ -55,6 +55,10 @@ int MainFile::read(std::span<char> out, uint64_t offset) {
   return offset + out.size() <= file_.size() ? SQLITE_OK : SQLITE_IOERR_SHORT_READ;
 }
 
+void MainFile::note_fetch() {
+  if (level_ == SQLITE_LOCK_SHARED && connection_ != nullptr) locking_mode_.note_fetch(*connection_);
+}
+
 int MainFile::write(Bytes bytes, uint64_t offset) {
   file_.write(writer(), offset, caches_.to_store(offset, bytes));
   return SQLITE_OK;
@@ -220,7 +224,7 @@ int MainFile::control(int operation, void* argument) {
     case SQLITE_FCNTL_PRAGMA:
       return pragmas_.answer(*connection_, static_cast<char**>(argument));
     case set_locking_normal_control:
-      return set_locking_normal(*connection_, static_cast<const char*>(argument));
+      return locking_mode_.set_normal(*connection_, static_cast<const char*>(argument));
     case SQLITE_FCNTL_HAS_MOVED:
       *static_cast<int*>(argument) = handle_.was_replaced() ? 1 : 0;
       return SQLITE_OK;

@@ -14,6 +14,7 @@
 #include "sqlite/caches.h"
 #include "sqlite/forecast.h"
 #include "sqlite/handles.h"
+#include "sqlite/locking_mode.h"
 #include "sqlite/pragmas.h"
 #include "sqlite/stored_file.h"
 
@@ -28,6 +29,7 @@ class MainFile {
   ~MainFile() { take_writer(); }
 
   int read(std::span<char> out, uint64_t offset);
+  void note_fetch();  // no page is ever mapped
   int write(Bytes bytes, uint64_t offset);
   int truncate(uint64_t size);
   uint64_t size();
@@ -58,6 +60,7 @@ class MainFile {
   Forecast forecast_;
   Caches caches_;
   Pragmas pragmas_;
+  LockingMode locking_mode_;
   // At most one of these is set.
   std::optional<Snapshot> snapshot_;
   std::optional<Transaction> writer_;

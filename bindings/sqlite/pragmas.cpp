@@ -3,9 +3,6 @@
 #include <algorithm>
 #include <initializer_list>
 
-#include "sqlite/files.h"
-#include "wharf/error.h"
-
 namespace wharf::sqlite {
 namespace {
 
@@ -17,26 +14,6 @@ bool is_word(const char* text, const char* word) {
 
 bool is_one_of(const char* text, std::initializer_list<const char*> words) {
   return std::ranges::any_of(words, [&](const char* word) { return is_word(text, word); });
-}
-
-// For those that take effect as they are prepared. They are never run, so the program's traces do not show them.
-int apply(sqlite3* connection, const char* pragma) {
-  sqlite3_stmt* statement = nullptr;
-  is_own_pragma = true;
-  const int code = sqlite3_prepare_v2(connection, pragma, -1, &statement, nullptr);
-  is_own_pragma = false;
-  sqlite3_finalize(statement);
-  return code;
-}
-
-bool asked_for_exclusive_locks(sqlite3* connection) {
-  bool is_exclusive = false;
-  const auto note = [](void* answer, int, char** row, char**) {
-    *static_cast<bool*>(answer) = is_word(row[0], "exclusive");
-    return SQLITE_OK;
-  };
-  sqlite3_exec(connection, "pragma locking_mode", note, &is_exclusive, nullptr);
-  return is_exclusive;
 }
 
 }  // namespace
@@ -55,7 +32,7 @@ int Pragmas::answer(sqlite3* connection, char** words) {
     answer = "normal";
   } else if (is_word(name, "secure_delete") && !is_one_of(value, {"0", "off", "false", "no"})) {
     // SQLite still clears its pages, so that a compaction leaves nothing. Until then the file has their old versions.
-    if (const int code = value != nullptr ? apply(connection, "pragma secure_delete = on") : SQLITE_OK)
+    if (const int code = value != nullptr ? apply_pragma(connection, "pragma secure_delete = on") : SQLITE_OK)
       return code;
     answer = "0";
   } else if (is_word(name, "wharf_version")) {
@@ -68,28 +45,13 @@ int Pragmas::answer(sqlite3* connection, char** words) {
   return words[0] != nullptr ? SQLITE_OK : SQLITE_NOMEM;
 }
 
-void keep_locking_normal(sqlite3* connection) {
-  constexpr int first_attached = 2;
-  if (sqlite3_db_name(connection, first_attached) == nullptr) return;
-  sqlite3_file* main = nullptr;
-  sqlite3_file_control(connection, nullptr, SQLITE_FCNTL_FILE_POINTER, static_cast<void*>(&main));
-  if (is_on_wharf(main)) return;
-  for (int index = first_attached; const char* const name = sqlite3_db_name(connection, index); ++index) {
-    if (sqlite3_file_control(connection, name, set_locking_normal_control, const_cast<char*>(name)) ==
-        SQLITE_MISUSE)
-      throw Error(
-          Errc::invalid_argument,
-          std::string(name) +
-              ": a database on Wharf cannot have locking_mode=EXCLUSIVE; set main.locking_mode instead");
-  }
-}
-
-// SQLite takes no pragma that names a file while it is reading a schema, as in ATTACH.
-int set_locking_normal(sqlite3* connection, const char* name) {
-  char* const pragma = sqlite3_mprintf("pragma \"%w\".locking_mode = normal", name);
-  const int code = pragma != nullptr ? apply(connection, pragma) : SQLITE_NOMEM;
-  sqlite3_free(pragma);
-  return code != SQLITE_OK && asked_for_exclusive_locks(connection) ? SQLITE_MISUSE : SQLITE_OK;
+int apply_pragma(sqlite3* connection, const char* pragma) {
+  sqlite3_stmt* statement = nullptr;
+  is_own_pragma = true;
+  const int code = sqlite3_prepare_v2(connection, pragma, -1, &statement, nullptr);
+  is_own_pragma = false;
+  sqlite3_finalize(statement);
+  return code;
 }
 
 }  // namespace wharf::sqlite

@@ -17,13 +17,7 @@ class Pragmas {
   bool query_only_ = false;
 };
 
-// With locking_mode=EXCLUSIVE, SQLite never unlocks, and so would keep one snapshot for ever. An attached file does not
-// hear of that pragma if the main database is not on Wharf. This sets the mode of all such files back, or throws.
-void keep_locking_normal(sqlite3* connection);
-
-// It does so through this file control, whose argument is the file's name in the connection. Only our files answer it, with
-// `set_locking_normal`. SQLite also keeps the count of its busy handler's calls across it, which a pragma resets.
-inline constexpr int set_locking_normal_control = 0x57687266;
-int set_locking_normal(sqlite3* connection, const char* name);
+// For those that take effect as they are prepared. They are never run, so the program's traces do not show them.
+int apply_pragma(sqlite3* connection, const char* pragma);
 
 }  // namespace wharf::sqlite

@@ -1,7 +1,6 @@
 #include "files/sqlite_neighbours.h"
 
 #include <array>
-#include <tuple>
 
 #include "base/fail.h"
 #include "platform/output.h"
@@ -52,7 +51,8 @@ SqliteLockout::SqliteLockout(const File& main) : main_(main) {
 }
 
 SqliteLockout::~SqliteLockout() {
-  std::ignore = succeeds([&] { main_.unlock(sqlite_locks.offset, sqlite_locks.size); });
+  unrecorded("the file's close unlocks it too",
+             [&] { main_.unlock(sqlite_locks.offset, sqlite_locks.size); });
 }
 
 void set_sqlite_logs_aside(const File& file, const platform::Path& name) {

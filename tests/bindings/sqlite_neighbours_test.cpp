@@ -61,6 +61,15 @@ TEST_F(Neighbours, AnAttachedFileNeverHasExclusiveLockingOrALogOfSqlites) {
   EXPECT_NE(code_of(sql, "detach ours;" + attach), SQLITE_OK);
 }
 
+TEST_F(Neighbours, ExclusiveLockingThatIsSetDuringATransactionGivesNoOldRows) {
+  SqlConnection sql(":memory:", "unix");
+  sql.run("attach 'file:" + dir_.file() + "?vfs=wharf' as ours");
+  sql.run("begin; select sum(n) from t; pragma locking_mode = exclusive; commit");
+  connect().run("update t set n = 2");
+  EXPECT_EQ(code_of(sql, "select sum(n) from t"), SQLITE_IOERR_LOCK);
+  EXPECT_EQ(sql.number("select sum(n) from t"), 2000);
+}
+
 TEST_F(Neighbours, AWaitForAnAttachedFileEnds) {
   const SqlConnection sql(":memory:", "unix", 20);
   sql.run("attach 'file:" + dir_.file() + "?vfs=wharf' as ours");

@@ -1,0 +1,74 @@
+#include "sqlite/locking_mode.h"
+
+#include <iomanip>
+#include <sstream>
+#include <utility>
+
+#include "sqlite/files.h"
+#include "sqlite/pragmas.h"
+#include "wharf/error.h"
+
+namespace wharf::sqlite {
+namespace {
+
+[[noreturn]] void fail_exclusive() {
+  throw Error(
+      Errc::invalid_argument,
+      "an attached database on Wharf cannot have locking_mode=EXCLUSIVE; set main.locking_mode instead");
+}
+
+bool answers_exclusive(sqlite3* connection, const std::string& pragma) {
+  bool is_exclusive = false;
+  const auto note = [](void* answer, int, char** row, char**) {
+    *static_cast<bool*>(answer) = sqlite3_stricmp(row[0], "exclusive") == 0;
+    return SQLITE_OK;
+  };
+  sqlite3_exec(connection, pragma.c_str(), note, &is_exclusive, nullptr);
+  return is_exclusive;
+}
+
+uint32_t page_lookups(sqlite3* connection) {
+  int hits = 0, misses = 0, unused = 0;
+  sqlite3_db_status(connection, SQLITE_DBSTATUS_CACHE_HIT, &hits, &unused, 0);
+  sqlite3_db_status(connection, SQLITE_DBSTATUS_CACHE_MISS, &misses, &unused, 0);
+  return static_cast<uint32_t>(hits) + misses;
+}
+
+}  // namespace
+
+void keep_locking_normal(sqlite3* connection) {
+  constexpr int first_attached = 2;
+  if (sqlite3_db_name(connection, first_attached) == nullptr) return;
+  sqlite3_file* main = nullptr;
+  sqlite3_file_control(connection, nullptr, SQLITE_FCNTL_FILE_POINTER, static_cast<void*>(&main));
+  if (is_on_wharf(main)) return;
+  for (int index = first_attached; const char* const name = sqlite3_db_name(connection, index); ++index) {
+    if (sqlite3_file_control(connection, name, set_locking_normal_control, const_cast<char*>(name)) ==
+        SQLITE_MISUSE)
+      fail_exclusive();
+  }
+}
+
+// SQLite takes no pragma that names a file while it is reading a schema, as in ATTACH.
+int LockingMode::set_normal(sqlite3* connection, const char* name) {
+  std::ostringstream start;
+  start << "pragma " << std::quoted(name, '"', '"') << '.';
+  pragma_start_ = start.str();
+  int code = apply_pragma(connection, (pragma_start_ + "locking_mode = normal").c_str());
+  if (code == SQLITE_OK) code = apply_pragma(connection, (pragma_start_ + "mmap_size = 1").c_str());
+  return code != SQLITE_OK && answers_exclusive(connection, "pragma locking_mode") ? SQLITE_MISUSE
+                                                                                   : SQLITE_OK;
+}
+
+// Each request leads to one look-up in SQLite's cache. A transaction starts with one more, of the first page.
+void LockingMode::note_fetch(sqlite3* connection) {
+  if (pragma_start_.empty()) return;
+  const uint32_t lookups = page_lookups(connection);
+  if (std::exchange(expected_lookups_, lookups + 1) == lookups) return;
+  if (!answers_exclusive(connection, pragma_start_ + "locking_mode")) return;
+  expected_lookups_.reset();
+  keep_locking_normal(connection);
+  fail_exclusive();
+}
+
+}  // namespace wharf::sqlite
