@@ -8,6 +8,8 @@
 
 **Fix.** Snapshots, backups and transactions pin through `pin_latest`. An `update` proves its reads afterwards, in `Workspace::check_was_latest`. A member of a batch that precedes its first write gets that write's ticket. Where no relay confirms commits, `Freshness::latest` waits for all that is ordered.
 
+A later tester found that `table_sizes` still read locally. It now takes a plain snapshot.
+
 **Test.** `Nodes.NothingVouchesForAReadOnAPrimaryThatMayHaveBeenReplaced`. It was not run without the fix. The testers' scripts pass with it. The onlookers' two cases have no test of their own.
 
 **Cost.** One round trip for each `begin` and `begin_exclusive` on a quorum, and for each backup and plain snapshot on any standby. Those give `busy` while the host is cut off.

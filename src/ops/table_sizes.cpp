@@ -104,8 +104,7 @@ class Census {
 }  // namespace
 
 std::vector<TableSize> table_sizes(Database& database, Counting counting) {
-  const txn::Engine::WorkspacePtr workspace =
-      Database::State::engine_behind(database).begin_fresh(Freshness::local());
+  const txn::Engine::WorkspacePtr workspace = Database::State::engine_behind(database).begin_snapshot();
   const std::vector<std::string> names = workspace->table_names();
   std::vector<TableSize> sizes;
   for (const std::string& name : names) {

@@ -51,12 +51,8 @@ bool is_plainly_confirmed(const Pager& pager, LogPosition position) {
   return position <= pager.confirmed() && was_rewritten(pager.log().region(), position) == Rewritten::no;
 }
 
-// Fate::pending at the deadline.
-Fate await_fate_of(Pager& pager, Ticket ticket, const Deadline& deadline) {
-  const auto find = [&] {
-    return pager.ask_history([&](const History& history) { return history.find_token(ticket.token); });
-  };
-  return await_settled(pager, find, deadline).fate;
+Finding look_up(Pager& pager, Ticket ticket) {
+  return pager.ask_history([&](const History& history) { return history.find_token(ticket.token); });
 }
 
 [[noreturn]] void fail_lost_deferrals(const Pager& pager) {
@@ -183,7 +179,13 @@ void report_lost_deferrals(Pager& pager, const Committer& committer, bool gives_
   if (!is_node(pager.log().region())) return;
   const auto is_kept = [&](Ticket ticket) {
     if (is_plainly_confirmed(pager, LogPosition{ticket.position})) return true;
-    const Fate fate = await_fate_of(pager, ticket, deadline);
+    const auto find = [&] {
+      const bool leads = WriteGate(pager.log()).admits(committer.tenure());
+      const Finding found = look_up(pager, ticket);
+      // A standby waits for an epoch that it does not know. Nothing more will come to a primary.
+      return leads && found.point == Point{} ? Finding{Fate::absent} : found;
+    };
+    const Fate fate = await_settled(pager, find, deadline).fate;
     if (fate == Fate::pending) deadline.check(pager.path(), "the cluster to settle earlier deferred commits");
     return fate == Fate::confirmed;
   };
@@ -201,7 +203,8 @@ void await_deferred(Pager& pager, const Deadline& deadline) {
 
 // A machine that is restored with its memory can give one point to two commits, so to find it there proves nothing.
 void fail_as_history_says(Pager& pager, Ticket ticket, const Deadline& deadline) {
-  if (pager.outcomes().after_ordering([&] { return await_fate_of(pager, ticket, deadline); }) ==
+  const auto find = [&] { return look_up(pager, ticket); };
+  if (pager.outcomes().after_ordering([&] { return await_settled(pager, find, deadline).fate; }) ==
       Fate::absent) {
     reached("node.commit_was_lost");
     fail_not_primary(pager.path());

@@ -574,6 +574,19 @@ TEST_F(Nodes, ALossThatATicketHasShownIsNotReportedAgain) {
   EXPECT_NO_THROW(a().put_deferred("later", "1"));
 }
 
+// No history will ever mention that ticket's epoch.
+TEST_F(Nodes, ALostTicketWhoseWholeEpochWasUndoneHoldsUpNoCommit) {
+  start_quorum();
+  a().relay.allow_writes(false);
+  a().relay.begin_epoch(2, Confirming::by_quorum);
+  a().relay.allow_writes(true);
+  a().put_deferred("lost", "1");
+  a().relay.allow_writes(false);
+  a().relay.undo_to(b().relay.last().number);
+  a().lead(3);
+  EXPECT_THAT([&] { a().put_deferred("later", "1"); }, FailsWith(Errc::outcome_unknown, "earlier deferred"));
+}
+
 TEST_F(Nodes, ATableThatWasTakenBackNamesNoOther) {
   a().relay.release_reads(UINT64_MAX);
   start_quorum();
@@ -599,6 +612,7 @@ TEST_F(Nodes, NothingVouchesForAReadOnAPrimaryThatMayHaveBeenReplaced) {
   EXPECT_THAT([&] { (void)db.begin_exclusive(); }, is_refused);
   Database plain = Database::open(a_path_, {.timeout = 100ms});
   EXPECT_THAT([&] { backup(plain, fs::path(dir_.file("backup"))); }, is_refused);
+  EXPECT_THAT([&] { (void)table_sizes(plain); }, is_refused);
   const auto act = [&](Transaction& reads) {
     EXPECT_THAT([&] { reads.await_durable(); }, is_refused);
     EXPECT_THAT([&] { reads.await_durable(table, "first"); }, is_refused);
