@@ -120,7 +120,8 @@ bool lower(Atomic<Word>& word, Word value) {
   return false;
 }
 
-// Through the reader, so that the writers still hear of a failed write of theirs. One may be reported here.
+// Through the reader, so that the writers still hear of a failed write of theirs. One may be reported here, and is
+// then theirs to answer: the first opener has stored all that the file held before (store_whole_file).
 void sync_allocation(const Region& region, const FileSet& files) {
   // As a rule the last session left the reserve allocated, and the in-use mark has synced that.
   if (space_digest(files.main()) == region->marks.synced_space.load() && region->checkpoint.doubt.key() == 0)

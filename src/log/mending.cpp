@@ -11,11 +11,25 @@ struct Stored {
   std::optional<Error> error;
 };
 
+// What the disk failed to store reads as sound from the page cache, and whoever heard of the failure may be dead. Returns
+// whether that copy had any such block.
+bool rewrite_unstored(const Log& log, const Replay& replay, uint32_t copy) {
+  bool has_written = false;
+  LogPosition end = replay.end;
+  for (auto header = replay.followed.rbegin(); header != replay.followed.rend(); ++header) {
+    const uint64_t start = segment_offset(header->segment, log.region().header().segment_bytes, copy);
+    has_written |= log.file().rewrite_what_the_disk_lacks({start, offset_of(end)});
+    end = header->opening.previous_end;
+  }
+  if (has_written) reached("recovery.rewrites_unstored");
+  return has_written;
+}
+
 // What to write to one copy of the log under one sync.
 class CopyMender {
  public:
   CopyMender(const Log& log, uint32_t copy)
-      : file_(log.file()), segment_bytes_(log.region().header().segment_bytes), copy_(copy) {}
+      : log_(log), file_(log.file()), segment_bytes_(log.region().header().segment_bytes), copy_(copy) {}
 
   // An unread place gets zeros. If it read again later, it could show a commit that this session had done without.
   CopyMender& with_faults(const Replay& replay) {
@@ -36,11 +50,17 @@ class CopyMender {
     return *this;
   }
 
+  CopyMender& with_unstored(const Replay& replay, bool is_wanted = true) {
+    if (is_wanted) compared_ = &replay;
+    return *this;
+  }
+
   Stored store() const {
     reached("recovery.before_rewrite");
     int tries = 0;
     const auto write = [&] {
       ++tries;
+      if (compared_ != nullptr) rewrite_unstored(log_, *compared_, copy_);
       for (const auto& [offset, bytes] : writes_) write_over_bad_blocks(file_, offset, bytes);
     };
     std::optional<Error> error = caught([&] { rewrite_and_sync(file_, write); }, Errc::io, Errc::no_space);
@@ -53,9 +73,11 @@ class CopyMender {
     writes_.emplace_back(is_ours(offset) ? offset : other_copy(offset, segment_bytes_), bytes);
   }
 
+  const Log& log_;
   const platform::File& file_;
   uint32_t segment_bytes_;
   uint32_t copy_;
+  const Replay* compared_ = nullptr;  // with the disk, at each try
   std::vector<std::pair<uint64_t, ByteSpan>> writes_;
 };
 
@@ -65,13 +87,16 @@ class CopyMender {
 // The first step syncs even if it writes nothing, since a killed process may have left the first copy on its way to the disk.
 bool mend_log(const Log& log, const Replay& replay) {
   const bool copies_agree = replay.with_one_copy.empty() && replay.unread.empty();
-  if (replay.tail.empty() && copies_agree) return true;
-  const Stored first = CopyMender(log, 0).with_faults(replay).store();
+  if (replay.followed.empty() && copies_agree) return true;
+  const Stored first = CopyMender(log, 0).with_unstored(replay).with_faults(replay).store();
   // A note is as good a proof of a flush as a later record. That sync has covered the case that the files are fresh copies.
-  if (copies_agree && first.at_first_try && replay.end <= replay.noted)
-    return reached("recovery.tail_was_noted"), true;
-  const Stored twin = CopyMender(log, 1).with_faults(replay).with_tail(replay).store();
-  const Stored tail = CopyMender(log, 0).with_tail(replay).store();
+  if (copies_agree && first.at_first_try && (replay.tail.empty() || replay.end <= replay.noted)) {
+    bool is_twin_stored = false;
+    caught([&] { is_twin_stored = !rewrite_unstored(log, replay, 1); }, Errc::io, Errc::no_space);
+    if (is_twin_stored) return reached("recovery.tail_was_noted"), true;
+  }
+  const Stored twin = CopyMender(log, 1).with_unstored(replay).with_faults(replay).with_tail(replay).store();
+  const Stored tail = CopyMender(log, 0).with_unstored(replay, first.error.has_value()).with_tail(replay).store();
   if (twin.error && tail.error) throw Error(*tail.error);
   if (tail.error) reached("recovery.lacks_first_copy");
   if (twin.error) reached("recovery.lacks_twin");

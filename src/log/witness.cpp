@@ -4,21 +4,23 @@
 
 namespace wharf {
 
-// A late write takes the note back, so its writer looks again.
-void write_witness(const Region& region, platform::StartWriter& note, LogPosition end) {
-  FlushState& state = region->flush;
-  state.synced.raise(end);
-  for (Witness witness; witness.durable != state.synced.load();) {
-    witness = {state.synced.load(), state.durable_in.load()};
-    const auto write = [&] {
-      reached("flush.before_note");
-      note.write(bytes_of(witness).first<sizeof witness>());
-    };
-    if (region.errors().attempt("note.write", write)) continue;
-    // The records are durable without it.
-    region->counters.note_failures.add();
-    return reached("flush.note_failed");
+// A late write takes a note back, so its writer looks again. The records are durable without it.
+bool note_synced_end(const Region& region, const std::function<void(LogPosition)>& write) {
+  for (LogPosition noted = no_position, synced{}; (synced = region->flush.synced.load()) != noted; noted = synced) {
+    if (!region.errors().attempt("note.write", [&] { write(synced); })) return false;
   }
+  return true;
+}
+
+void write_witness(const Region& region, platform::StartWriter& note) {
+  const auto write = [&](LogPosition synced) {
+    const Witness witness{synced, region->flush.durable_in.load()};
+    reached("flush.before_note");
+    note.write(bytes_of(witness).first<sizeof witness>());
+  };
+  if (note_synced_end(region, write)) return;
+  region->counters.note_failures.add();
+  reached("flush.note_failed");
 }
 
 }  // namespace wharf

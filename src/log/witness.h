@@ -4,6 +4,8 @@
 // ahead. Only a recovery reads it, and refuses a log that ends sooner: one that was cut short, or is an older copy.
 #pragma once
 
+#include <functional>
+
 #include "platform/start_writer.h"
 #include "shared/region.h"
 
@@ -14,7 +16,8 @@ struct Witness {
   uint64_t durable_in = 0;  // as in FlushState
 };
 
-// For a flusher, between its sync of the log up to `end` and its raising of `durable`. The Witness starts the file.
-void write_witness(const Region& region, platform::StartWriter& note, LogPosition end);
+// These are for a flusher, after it has raised `synced` and before it raises `durable`. The first is false if `write` fails.
+bool note_synced_end(const Region& region, const std::function<void(LogPosition)>& write);
+void write_witness(const Region& region, platform::StartWriter& note);  // at the start of the file
 
 }  // namespace wharf

@@ -412,8 +412,9 @@ class Compaction {
   Packer packer_;
   CompactReport report_;
   tree::HiddenTree hidden_;
-  uint32_t straddling_pages_ = 0;                               // of the longest value across the ceiling
-  const bool is_standby_ = !WriteGate(pager_.log()).is_open();  // when it began
+  uint32_t straddling_pages_ = 0;  // of the longest value across the ceiling
+  // When it began. A primary whose writes are only banned, as in an election, waits or fails like any writer.
+  const bool is_standby_ = WriteGate(pager_.log()).is_shut();
   LogPosition counted_at_{};
   bool has_ceiling_ = false;
   bool is_held_up_ = false;  // it has given up waiting for others' pages

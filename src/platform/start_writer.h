@@ -1,4 +1,4 @@
-// Rewrites the first 16 bytes of one file, again and again.
+// Rewrites 16 aligned bytes in the first sector of one file, again and again.
 //
 // On a core that has just woken, a write call with its guards takes about 6 microseconds. So after some dozens of
 // writes, this stores to a mapping instead. A store that fails raises SIGBUS, and is then repeated as a write call.
@@ -14,7 +14,7 @@ class StartWriter {
   static constexpr size_t start_bytes = 16;
   static constexpr uint32_t calls_before_mapping = 64;
 
-  explicit StartWriter(const File& file) : file_(file) {}
+  explicit StartWriter(const File& file, uint32_t offset = 0) : file_(file), offset_(offset) {}
 
   // Makes the system calls that let the next `write` do without any. None of the program's own code may run in between.
   void prepare() noexcept;
@@ -23,6 +23,7 @@ class StartWriter {
 
  private:
   const File& file_;
+  uint32_t offset_;
   Mapping mapping_;
   uint64_t calls_ = 0;
   bool is_prepared_ = false;

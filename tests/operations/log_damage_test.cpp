@@ -395,5 +395,20 @@ TEST_F(LogDamage, CommitsGetPastABadSectorAheadOfTheLog) {
   EXPECT_EQ(contents_of(database.snapshot())["t"].size(), rows_.size() + 1);
 }
 
+// After a hundred flushes the header's note goes through a mapping.
+TEST_F(LogDamage, ToTheLastFlushIsRefusedAtOnceWithoutTheNote) {
+  for (const uint64_t flushes : {1, 100}) {
+    for (const std::string& path : {path_, log_path_}) fs::remove(path);
+    crash_after(path_, options_, [&](Database& database) {
+      for (uint64_t number = 0; number < flushes; ++number)
+        put_rows(database, "t", {{"key", key_of(number)}});
+      put_rows(database, "t", {{"last", marker}});
+    });
+    fs::remove(path_ + "-note");
+    spoil_marker();
+    EXPECT_THAT([&] { return open(); }, FailsWith(Errc::incompatible, "newer than its log"));
+  }
+}
+
 }  // namespace
 }  // namespace wharf::test

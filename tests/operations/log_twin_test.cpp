@@ -231,5 +231,40 @@ TEST(LogFlush, ThatStoppedBetweenTheCopiesIsNotReportedAsDamage) {
   EXPECT_EQ(Database::open(dir.file()).stats().log_repairs, 0U);
 }
 
+TEST_P(LogTwin, AnUnreadableLastCommitBesideADamagedCopyIsNoTear) {
+  crash_after(path_, options_, [&](Database& database) {
+    put_rows(database, "early", {{"key", "value"}});
+    fs::copy_file(path_, dir_.file("synced"));
+    commit_each(database);
+  });
+  // A power cut takes both notes.
+  write_file(path_, read_file(dir_.file("synced")));
+  fs::remove(path_ + "-note");
+  const uint64_t place = place_of(rows_.size() - 1);
+  overwrite(log_, place, "#");
+  {
+    const BadSector bad(log_, other_copy(place, segment_bytes));
+    EXPECT_THAT([&] { open(); }, FailsWith(Errc::io, "cannot be read"));
+  }
+  Database database = open();
+  expect_every_row(database);
+}
+
+TEST(LogFlush, ThatTakesOverFromOneThatHasSyncedStoresOneCopyBeforeItWritesTheOther) {
+  const TempDir dir;
+  Database database = Database::open(dir.file());
+  put_rows(database, "t", {{"first", "value"}});
+  const std::unique_ptr<Child> paused = stop_child_at("flush.synced", [&] {
+    put_rows(Database::open(dir.file()), "t", {{"second", "value"}});
+  });
+  const std::unique_ptr<Child> successor = stop_child_at("flush.syncs_between_copies", [&] {
+    put_rows(Database::open(dir.file()), "u", {{"third", "<its row>"}});
+  });
+  const std::string log = read_file(dir.file() + "-commits");
+  EXPECT_EQ(log.find("<its row>"), log.rfind("<its row>"));
+  successor->resume();
+  EXPECT_TRUE(successor->succeeds());
+}
+
 }  // namespace
 }  // namespace wharf::test

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <functional>
 #include <vector>
 
 #include "base/scope_exit.h"
@@ -11,6 +12,35 @@
 #include "platform/linux/system_error.h"
 
 namespace wharf::platform {
+namespace {
+
+bool compare_directly(int descriptor, uint64_t offset, ByteSpan bytes, const auto& read) {
+  // Of memory, offset and size. No sector is larger than a block of its file system, nor than 64 KiB.
+  struct statfs mount {};
+  fstatfs(descriptor, &mount);
+  const size_t alignment = std::bit_ceil(std::clamp<size_t>(mount.f_bsize, 4 << 10, 64 << 10));
+  const int flags = fcntl(descriptor, F_GETFL);
+  // A file system that refuses is in memory, or can only be read. Its cache holds nothing that it lacks.
+  if (fcntl(descriptor, F_SETFL, flags | O_DIRECT) != 0) return true;
+  const ScopeExit restore([&]() noexcept { fcntl(descriptor, F_SETFL, flags); });
+
+  const size_t lead = offset % alignment;
+  const size_t size = round_up(lead + bytes.size(), alignment);
+  std::vector<char> memory(size + alignment);
+  char* blocks = memory.data() + -reinterpret_cast<uintptr_t>(memory.data()) % alignment;
+  return read(offset - lead, MutableBytes(blocks, size)) >= lead + bytes.size() &&
+         std::equal(bytes.begin(), bytes.end(), blocks + lead);
+}
+
+// False if the read fails. File::read would then drop the cache, which may have the only copy.
+bool reads_directly_as(const File& file, int descriptor, uint64_t offset, ByteSpan bytes) {
+  bool is_same = bytes.empty();
+  const auto read = std::bind_front(&File::read_unchecked, &file);
+  if (!is_same) caught([&] { is_same = compare_directly(descriptor, offset, bytes, read); }, Errc::io);
+  return is_same;
+}
+
+}  // namespace
 
 bool File::try_sync() const {
   description_->descriptor_for_reading(path_);  // syncing another file would harm only the answer
@@ -20,21 +50,31 @@ bool File::try_sync() const {
 }
 
 bool File::is_on_disk(uint64_t offset, ByteSpan bytes) const {
-  // Of memory, offset and size. No sector is larger than a block of its file system, nor than 64 KiB.
-  struct statfs mount {};
-  fstatfs(descriptor_, &mount);
-  const size_t alignment = std::bit_ceil(std::clamp<size_t>(mount.f_bsize, 4 << 10, 64 << 10));
-  const int flags = fcntl(descriptor_, F_GETFL);
-  // A file system that refuses is in memory, or can only be read. Its cache holds nothing that it lacks.
-  if (fcntl(descriptor_, F_SETFL, flags | O_DIRECT) != 0) return true;
-  const ScopeExit restore([&]() noexcept { fcntl(descriptor_, F_SETFL, flags); });
+  return compare_directly(descriptor_, offset, bytes, std::bind_front(&File::read, this));
+}
 
-  const size_t lead = offset % alignment;
-  const size_t size = round_up(lead + bytes.size(), alignment);
-  std::vector<char> memory(size + alignment);
-  char* blocks = memory.data() + -reinterpret_cast<uintptr_t>(memory.data()) % alignment;
-  return read(offset - lead, {blocks, size}) >= lead + bytes.size() &&
-         std::equal(bytes.begin(), bytes.end(), blocks + lead);
+bool File::rewrite_what_the_disk_lacks(ByteRange range) const {
+  constexpr uint64_t block_bytes = 4 << 10;
+  const uint64_t end = round_up(range.end(), block_bytes);
+  std::vector<char> buffer(std::min<uint64_t>(end - range.offset, 1 << 20));
+  // Nothing if the bytes cannot be read at all, since then the cache lacks them too.
+  const auto cached = [&](uint64_t offset, size_t size) {
+    std::optional<ByteSpan> bytes;
+    caught([&] { bytes.emplace(buffer.data(), read_unchecked(offset, {buffer.data(), size})); }, Errc::io);
+    return bytes;
+  };
+  bool has_written = false;
+  for (uint64_t offset = range.offset; offset < end; offset += buffer.size()) {
+    const size_t size = std::min<uint64_t>(buffer.size(), end - offset);
+    if (const auto all = cached(offset, size); all && reads_directly_as(*this, descriptor_, offset, *all)) continue;
+    for (uint64_t at = offset; at < offset + size; at += block_bytes) {
+      const std::optional<ByteSpan> block = cached(at, block_bytes);
+      if (!block || reads_directly_as(*this, descriptor_, at, *block)) continue;
+      write(at, *block);
+      has_written = true;
+    }
+  }
+  return has_written;
 }
 
 }  // namespace wharf::platform

@@ -11,8 +11,8 @@ namespace wharf::platform {
 void StartWriter::prepare() noexcept {
   if (++calls_ == calls_before_mapping) {
     file_.errors().attempt("memory.map", [&] {
-      Mapping mapping = file_.map(start_bytes, Access::write);
-      guard_range(mapping.data(), start_bytes, Access::write);
+      Mapping mapping = file_.map(offset_ + start_bytes, Access::write);
+      guard_range(mapping.data(), offset_ + start_bytes, Access::write);
       mapping_ = std::move(mapping);
     });
   }
@@ -25,14 +25,14 @@ void StartWriter::prepare() noexcept {
 // It is one instruction, so a kill leaves all of it or none.
 void StartWriter::write(std::span<const char, start_bytes> bytes) {
   if (std::exchange(is_prepared_, false)) {
-    auto& start = *reinterpret_cast<AtomicPair<>*>(mapping_.data());
+    auto& start = *reinterpret_cast<AtomicPair<>*>(mapping_.data() + offset_);
     while (!start.compare_exchange(start.load(), load<Pair<>>(bytes.data()))) {
     }
     if (!has_failed(mapping_.data())) return;
     mapping_ = {};
     calls_ = 0;
   }
-  file_.write(0, bytes);
+  file_.write(offset_, bytes);
 }
 
 }  // namespace wharf::platform

@@ -70,7 +70,9 @@ struct FlushState {
   Atomic<uint64_t> durable_in;
   // Raised just before `durable`, for log/witness.h. A death between the two leaves another to flush the same records.
   Atomic<LogPosition> synced;
-  // Where the last of those records starts, for the next flusher to look at. A death leaves an earlier one here.
+  // Raised before each sync. Its flusher may confirm the records up to here at any moment. A death costs the next flush a sync.
+  Atomic<LogPosition> syncing;
+  // Where the last synced record starts, for the next flusher to look at. A death leaves an earlier one here.
   Atomic<LogPosition> last_synced_record;
   // Commits up to here may have nobody left to wait for them. Anyone raises it. See pager/outcomes.h.
   Atomic<LogPosition> orphaned;

@@ -21,4 +21,18 @@ bool File::is_on_disk(uint64_t offset, ByteSpan bytes) const {
          !file.failed_to_store(offset, bytes.size());
 }
 
+bool File::rewrite_what_the_disk_lacks(ByteRange range) const {
+  sim::World& world = sim::World::current();
+  world.step(sim::Step::call);
+  sim::StoredFile& file = world.files.description(descriptor_).inode->file;
+  bool has_written = false;
+  for (uint64_t at = range.offset; at < std::min(range.end(), file.size()); at += sim::sector_bytes) {
+    const uint64_t size = std::min<uint64_t>(sim::sector_bytes, file.size() - at);
+    if (!file.failed_to_store(at, size)) continue;
+    file.write(at, std::string(file.data() + at, size));
+    has_written = true;
+  }
+  return has_written;
+}
+
 }  // namespace wharf::platform

@@ -1,0 +1,71 @@
+// Bytes that the page cache has and the disk failed to store.
+#include <fcntl.h>
+#include <unistd.h>
+
+#include "operations/fixture.h"
+#include "platform/loop_disk.h"
+
+namespace wharf::test {
+namespace {
+
+class Unstored : public testing::Test {
+ protected:
+  void SetUp() override {
+    if (!LoopDisk::available(LoopDisk::Type::ext4)) GTEST_SKIP() << "ext4 cannot be made here";
+  }
+
+  // Afterwards the disk itself must have every row.
+  void expect_rows_kept_after(const std::function<void(const LoopDisk&)>& faults) const {
+    Child child([&] {
+      enter_private_mounts();
+      const LoopDisk disk(LoopDisk::Type::ext4, dir_.path());
+      faults(disk);
+      disk.mount_again();
+      EXPECT_EQ(contents_of(path_, {})["t"], rows_);
+    });
+    EXPECT_TRUE(child.succeeds());
+  }
+
+  static int sync_file(const std::string& path) {
+    const int file = open(path.c_str(), O_RDONLY);
+    const int result = fsync(file);
+    close(file);
+    return result;
+  }
+
+  // Leaves one byte of the row wrong on the disk, and right in the cache.
+  static void unstore(const LoopDisk& disk, const std::string& path, uint64_t at) {
+    overwrite(path, at, "#");
+    EXPECT_EQ(sync_file(path), 0);
+    overwrite(path, at, "<");
+    disk.fail_write_back(path);
+  }
+
+  static constexpr const char* value = "<the row>";
+  TempDir dir_;
+  std::string path_ = dir_.file(), log_ = path_ + "-commits";
+  Rows rows_{{"key", value}};
+};
+
+TEST_F(Unstored, PagesOfACopyAreStoredBeforeACommitIsConfirmed) {
+  expect_rows_kept_after([&](const LoopDisk& disk) {
+    put_rows(Database::open(path_), "t", rows_);
+    unstore(disk, path_, read_file(path_).find(value));
+    crash_after(path_, {}, [](Database& database) { put_rows(database, "u", {{"later", "row"}}); });
+  });
+}
+
+TEST_F(Unstored, ACopyOfTheLogIsMendedThoughAnotherProcessHeardOfTheFailure) {
+  expect_rows_kept_after([&](const LoopDisk& disk) {
+    crash_after(path_, {}, [&](Database& database) { put_rows(database, "t", rows_); });
+    const std::string log = read_file(log_);
+    unstore(disk, log_, log.rfind(value));
+    EXPECT_NE(sync_file(log_), 0);
+    crash_after(path_, {}, [](Database& /*database*/) {});
+    disk.mount_again();
+    overwrite(log_, log.find(value), "#");
+  });
+}
+
+}  // namespace
+}  // namespace wharf::test
