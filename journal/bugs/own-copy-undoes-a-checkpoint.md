@@ -9,6 +9,6 @@ the pages that the piece has written so far. The piece then published its root, 
 **Fix.** After each write, a piece reads back the first 64 bytes of its write before. If they are gone, the piece is made again, and nothing fails. That is one read from the page cache for each write, and was not timed.
 Two other ways were weighed and not built. A look before the write would miss a copy that is made during a pause between the two. Marking the session as overwritten would stop it for good when a failed write-back is the cause.
 
-**What is left,** by reasoning only. A copy that is *taken* during a checkpoint can have its root and lack its pages. If it is put back before the next root, only reading the whole file could tell. Those pages then give `corrupt`.
+[A copy that is *taken* during a checkpoint](copy-from-a-checkpoint-passes.md) needed another fix.
 
 **Test.** `Overwriting.ACopyOfTheSameSessionThatUndoesACheckpointsFirstWritesLosesNothing`. The simulator reaches the new step after failed write-backs, and has no planted bug for it.

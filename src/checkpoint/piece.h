@@ -4,7 +4,7 @@
 //     that it dropped free.
 //  2. Take no block that another has announced. Whoever announces later fails its recheck.
 //  3. For each write: announce the blocks, recheck the fence, write, withdraw.
-//  4. Write the changed sheets and the root in the same way, and sync.
+//  4. Write the changed sheets and the root in the same way, and then the tally (files/overwriting.h), and sync.
 //  5. See that the file is marked in use, since the next piece may reuse the blocks of a closed mark's root.
 //  6. Read the head, check the fence, and order the record that names the root by the head's swap.
 //  7. Once that is durable, raise the horizon to the root's. If we stop first, the next piece does it.
@@ -105,6 +105,8 @@ class Piece final : public RootWriter {
   void await_next_request();
   void write_or_shun(uint64_t offset, ByteSpan bytes);
   void check_write_before(uint64_t offset, ByteSpan bytes);
+  void check_is_still_there(const std::optional<Written>& written);
+  void sync_with_tally();
   bool give_back(Extent blocks, const std::function<void()>& call);
   bool call_announced(Extent blocks, const std::function<void()>& call);
   void make_room(uint32_t end) override;
@@ -120,6 +122,7 @@ class Piece final : public RootWriter {
       space_before_growth_;  // the file's, if new blocks have been written since the last sync
   std::optional<Written> last_written_;
   bool drops_pages_ = false;
+  bool tally_may_go_back_ = false;  // since an earlier holder has yet to write its own
 };
 
 }  // namespace wharf

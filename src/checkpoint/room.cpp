@@ -155,6 +155,14 @@ void allocate_to(const Region& region, const FileSet& files, uint64_t blocks) {
   }
 }
 
+// Tight pieces move the root's end up, and the reserve with it. If that took the spare's space before the log had it, each
+// session would leave the next a smaller spare.
+void allocate_after_log(const Region& region, const FileSet& files, uint64_t blocks) {
+  if (is_disk_tight(region) && region->checkpoint.room.blocks_allocated.load() < blocks)
+    Segments(region, files.side().log()).allocate_wanted();
+  allocate_to(region, files, blocks);
+}
+
 // A file that has had to grow once will probably grow again, and each step costs a sync.
 void allocate_needed(const Region& region, const FileSet& files) {
   RoomState& room = region->checkpoint.room;
@@ -164,7 +172,7 @@ void allocate_needed(const Region& region, const FileSet& files) {
     const bool has_grown = needed > room.blocks_at_start.get();
     if (has_grown && needed > room.blocks_allocated.load() && !is_disk_tight(region))
       region.errors().attempt("checkpoint.grow_file", [&] { grow_ahead(region, files); });
-    allocate_to(region, files, needed);
+    allocate_after_log(region, files, needed);
     if (has_grown && needed + growth_step(region, needed) / 2 > room.blocks_allocated.load())
       room.growth_wanted.set(1);
   });
@@ -362,7 +370,7 @@ void restore_reserve(const Region& region, const FileSet& files) {
   cover(region->checkpoint.room, [&] {
     if (has_reserve(region)) return;
     region.errors().attempt("checkpoint.reserve", [&] { fill_holes(region, files.main()); });
-    allocate_to(region, files, blocks_to_allocate(region));
+    allocate_after_log(region, files, blocks_to_allocate(region));
   });
 }
 

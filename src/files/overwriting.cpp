@@ -5,14 +5,33 @@
 namespace wharf {
 namespace {
 
+constexpr int tally_count_bits = 32;  // the session's tag is above them
+
+bool has_reached(uint64_t tally, uint64_t stored) {
+  return stored == 0 || (tally >= stored && tally >> tally_count_bits == stored >> tally_count_bits);
+}
+
+// One read may mix two tallies, so a low one counts only if the next read finds the same.
+bool lacks_tally(const Region& region, const platform::File& file) {
+  const uint64_t stored = region->marks.tally_stored.load();
+  for (std::optional<uint64_t> last;;) {
+    uint64_t tally = 0;
+    file.read(tally_offset, mutable_bytes_of(tally));
+    if (has_reached(tally, stored)) return false;
+    if (std::exchange(last, tally) == tally) return true;
+  }
+}
+
 // It verifies no checksum, so the answer no proves nothing.
 bool looks_like_own_file(const Region& region, const platform::File& file) {
+  const uint64_t tally_stored = region->marks.tally_stored.load();
   std::array<char, disk_sector_bytes> sector{};
   file.read_unchecked(0, sector);
   const RootRef ref = newest_root(region);
   RootHeader root;
   file.read_unchecked(grid_of(region).offset_of_block(ref.copies.first), mutable_bytes_of(root));
   return load<InUseMark>(&sector[InUseMark::offset]).tag == own_tag(region.header().salt) &&
+         has_reached(load<uint64_t>(&sector[tally_offset]), tally_stored) &&
          root.database_id == region.header().database_id && root.serial == ref.serial;
 }
 
@@ -41,9 +60,18 @@ void notice_overwriting(const Region& region, const FileSet& files) {
   bool is_own = false;
   caught([&] { is_own = looks_like_own_file(region, file); }, Errc::io);  // the root has a second copy
   if (is_own) return;
-  caught([&] { is_own = !has_anothers_header(region, file) && !lacks_newest_root(region, file); },
-         Errc::corrupt, Errc::incompatible);
+  caught(
+      [&] {
+        is_own = !has_anothers_header(region, file) && !lacks_tally(region, file) &&
+                 !lacks_newest_root(region, file);
+      },
+      Errc::corrupt, Errc::incompatible);
   if (!is_own) region->marks.overwritten.store(1);
+}
+
+uint64_t draw_tally(const Region& region) {
+  return (uint64_t{static_cast<uint32_t>(own_tag(region.header().salt))} << tally_count_bits) +
+         region->marks.tallies_drawn.fetch_add(1);
 }
 
 void refuse_if_overwritten(const Region& region) {

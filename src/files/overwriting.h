@@ -4,6 +4,9 @@
 // session's id and tag, and it holds the newest root. Otherwise no later open would follow the session's log, so no commit may
 // be confirmed, and a checkpoint would ruin the file that was put there.
 //
+// A copy that was taken during a piece can have that root, and lack blocks that were written behind the copier. But its header
+// is older still. So each piece ends by writing a rising *tally* in the header, and the file must have that too.
+//
 // Each flush looks just before any commit is confirmed. So does each writer of the main file, just before its write. Whoever
 // notices says so in the shared state, for every handle and for the rest of the session. A writer that is paused between its look
 // and its write can still harm the copy, since a write cannot be called back.
@@ -19,6 +22,9 @@ namespace wharf {
 void notice_overwriting(const Region& region, const FileSet& files);
 // Errc::incompatible if anyone has noticed. It makes no system call.
 void refuse_if_overwritten(const Region& region);
+
+// For a piece, before it checks the fence. Later holders then draw higher ones.
+uint64_t draw_tally(const Region& region);
 
 inline void check_not_overwritten(const Region& region, const FileSet& files) {
   notice_overwriting(region, files);

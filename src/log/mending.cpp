@@ -96,7 +96,8 @@ bool mend_log(const Log& log, const Replay& replay) {
     if (is_twin_stored) return reached("recovery.tail_was_noted"), true;
   }
   const Stored twin = CopyMender(log, 1).with_unstored(replay).with_faults(replay).with_tail(replay).store();
-  const Stored tail = CopyMender(log, 0).with_unstored(replay, first.error.has_value()).with_tail(replay).store();
+  const Stored tail =
+      CopyMender(log, 0).with_unstored(replay, first.error.has_value()).with_tail(replay).store();
   if (twin.error && tail.error) throw Error(*tail.error);
   if (tail.error) reached("recovery.lacks_first_copy");
   if (twin.error) reached("recovery.lacks_twin");

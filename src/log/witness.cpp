@@ -6,7 +6,8 @@ namespace wharf {
 
 // A late write takes a note back, so its writer looks again. The records are durable without it.
 bool note_synced_end(const Region& region, const std::function<void(LogPosition)>& write) {
-  for (LogPosition noted = no_position, synced{}; (synced = region->flush.synced.load()) != noted; noted = synced) {
+  for (LogPosition noted = no_position, synced{}; (synced = region->flush.synced.load()) != noted;
+       noted = synced) {
     if (!region.errors().attempt("note.write", [&] { write(synced); })) return false;
   }
   return true;

@@ -206,7 +206,11 @@ class Compaction {
   // If writers add pages past a tail, it cannot come off the page count. It is then freed, and their pages move.
   void shed_pages(Scrubber& scrubber) {
     for (int tails = 0;; ++tails) {
-      const std::optional<Run> tail = tails < tails_max ? empty_tail() : std::nullopt;
+      std::optional<Run> tail;
+      // On a full disk there may be no page for the tail's owner. Erased rows are cleared all the same.
+      if (tails < tails_max && caught([&] { tail = empty_tail(); }, Errc::no_space) &&
+          std::exchange(has_ceiling_, false))
+        commit(tree::lift_ceiling);
       meter_.begin("clearing free pages", 0);
       finish_cleanup();
       scrubber.scrub_free_pages(hidden_.id);

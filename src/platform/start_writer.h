@@ -17,7 +17,8 @@ class StartWriter {
   explicit StartWriter(const File& file, uint32_t offset = 0) : file_(file), offset_(offset) {}
 
   // Makes the system calls that let the next `write` do without any. None of the program's own code may run in between.
-  void prepare() noexcept;
+  // It needs none if `before` has just made them.
+  void prepare(const StartWriter* before = nullptr) noexcept;
   // As File::write.
   void write(std::span<const char, start_bytes> bytes);
 

@@ -8,6 +8,8 @@ namespace {
 TEST(CompactInElection, DoesNotSucceedWithoutClearingErasedRows) {
   const TempDir dir;
   Database database = Database::open(dir.file(), {.timeout = std::chrono::seconds(30), .local_reads = true});
+  for (const std::string& value : {patterned(20'000, 0), std::string()})
+    put_rows(database, "t", {{"key", value}});
   replica::Replica relay(Database::State::engine_behind(database).pager());
   relay.begin_epoch(1, replica::Confirming::by_quorum);
   relay.confirm(relay.last().number);

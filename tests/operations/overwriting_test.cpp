@@ -82,6 +82,20 @@ TEST_F(Overwriting, ACopyOfTheSameSessionThatUndoesACheckpointsFirstWritesLosesN
   }
 }
 
+// The copier had passed the header, and a block that was still free, when the checkpoint came.
+TEST_F(Overwriting, ACopyThatHasTheNewestRootAndLacksItsPagesStopsCommits) {
+  Database database = Database::open(path_);
+  put_rows(database, "t", numbered_rows(500, 100, 3));
+  std::string copy = read_file(path_);
+  database.checkpoint();
+  const std::string after = read_file(path_);
+  const size_t page_bytes = Geometry().page_bytes;
+  const size_t missed = after.find(numbered_rows(500, 100, 3).at(key_of(250))) / page_bytes * page_bytes;
+  copy.replace(page_bytes, std::string::npos, after, page_bytes)
+      .replace(missed, page_bytes, page_bytes, '\0');
+  expect_stopped_by(copy, database);
+}
+
 TEST_F(Overwriting, AHeaderThatMakesNoSenseStopsCommitsThoughTheRootIsThere) {
   const Database database = Database::open(path_);
   put_rows(database, "t", {{"before", ""}});

@@ -517,6 +517,23 @@ TEST_F(SmallDiskThatIsFull, TakesAnEraseFromEachSessionThoughItFillsAgainBetween
   on_full_disk(body, 0);
 }
 
+TEST_F(SmallDisk, ThatIsFullIsCompactedAfterALargePutWasRefused) {
+  on_disk("size=12m", [&] {
+    Database database = open();
+    insert_until_full(database, 100);
+    EXPECT_THAT(
+        [&] {
+          put_rows(database, "t", {{"large", patterned(2 << 20, 0)}});
+        },
+        FailsWith(Errc::no_space));
+    const auto fill_last_pages = [&] {
+      for (uint64_t row = row_count;; ++row) put_rows(database, "t", {{key_of(row), patterned(100, row)}});
+    };
+    EXPECT_THAT(fill_last_pages, FailsWith(Errc::no_space));
+    compact(database, {.pace = full_speed});
+  });
+}
+
 TEST_F(SmallDiskThatIsFull, TakesAnOverwriteBesideAReaderThatOpenedFirst) {
   const auto body = [&] {
     const Database reader = Database::open(path_, {.read_only = true});

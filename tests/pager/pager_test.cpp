@@ -112,6 +112,12 @@ class PagerTest : public testing::Test {
   std::mt19937 random_{1};
 };
 
+// As a power cut may.
+void lose_notes(const std::string& path) {
+  std::filesystem::remove(path + "-note");
+  platform::File::open(path, platform::Access::write).value().write(log_note_offset, std::array<char, 16>{});
+}
+
 TEST_F(PagerTest, SnapshotsKeepTheirPagesAcrossManyResets) {
   Pager writer(path_, tiny_options());
   Pager reader(path_, tiny_options());
@@ -209,7 +215,7 @@ TEST_F(PagerTest, EveryAcknowledgedCommitSurvivesRepeatedCrashes) {
 
 TEST_F(PagerTest, AReaderWithoutWriteAccessSyncsTheTailBeforeServingIt) {
   commit_and_crash(5);
-  std::filesystem::remove(path_ + "-note");  // which proves that a flusher has synced it
+  lose_notes(path_);  // which prove that a flusher has synced it
   std::filesystem::permissions(dir_.path(), std::filesystem::perms{0755});
   std::filesystem::permissions(path_, std::filesystem::perms{0444});
   std::filesystem::permissions(path_ + "-commits", std::filesystem::perms{0444});
@@ -268,7 +274,7 @@ TEST_F(PagerTest, RecoveryKeepsNoSegmentForAGenerationWhoseHeaderVanishesAsItRea
                     .leave_generation(pager.stats().generation, Room::for_commits, pager.deadline());
                 _exit(0);
               }).succeeds());
-  std::filesystem::remove(path_ + "-note");  // it knows that the new header was durable
+  lose_notes(path_);  // they know that the new header was durable
   const auto open_log = [&] {
     return platform::File::open(path_ + "-commits", platform::Access::write).value();
   };

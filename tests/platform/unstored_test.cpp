@@ -38,7 +38,13 @@ class Unstored : public testing::Test {
     overwrite(path, at, "#");
     EXPECT_EQ(sync_file(path), 0);
     overwrite(path, at, "<");
-    disk.fail_write_back(path);
+    const int file = open(path.c_str(), O_RDONLY | O_DIRECT);
+    // The read waits for the write-back, and leaves its failure for the next sync to report.
+    disk.fail_during([&] {
+      alignas(4096) std::array<char, 4096> block{};
+      EXPECT_EQ(pread(file, block.data(), block.size(), static_cast<off_t>(at - at % block.size())), -1);
+    });
+    close(file);
   }
 
   static constexpr const char* value = "<the row>";

@@ -260,7 +260,7 @@ TEST_F(UnusualHost, OneSmallCommitSyncsNoReserveAndTakesOneSegment) {
     };
     const Database database = Database::open(path_);
     put_rows(database, "t", {{"key", "3"}});
-    EXPECT_EQ(syncs, 4);  // the log's zeros and its header, the in-use mark, and the commit
+    EXPECT_EQ(syncs, 5);  // the main file, the log's zeros and its header, the in-use mark, and the commit
     const uint64_t one_segment = segment_stride(Geometry().segment_bytes);
     EXPECT_LE(fs::file_size(path_ + "-commits"), one_segment);
     put_rows(database, "t", {{"key", "4"}});

@@ -66,7 +66,8 @@ bool File::rewrite_what_the_disk_lacks(ByteRange range) const {
   bool has_written = false;
   for (uint64_t offset = range.offset; offset < end; offset += buffer.size()) {
     const size_t size = std::min<uint64_t>(buffer.size(), end - offset);
-    if (const auto all = cached(offset, size); all && reads_directly_as(*this, descriptor_, offset, *all)) continue;
+    if (const auto all = cached(offset, size); all && reads_directly_as(*this, descriptor_, offset, *all))
+      continue;
     for (uint64_t at = offset; at < offset + size; at += block_bytes) {
       const std::optional<ByteSpan> block = cached(at, block_bytes);
       if (!block || reads_directly_as(*this, descriptor_, at, *block)) continue;

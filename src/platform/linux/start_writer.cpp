@@ -8,7 +8,7 @@
 namespace wharf::platform {
 
 // Even a full disk can fail a store, so a program that has taken SIGBUS for itself gets none.
-void StartWriter::prepare() noexcept {
+void StartWriter::prepare(const StartWriter* before) noexcept {
   if (++calls_ == calls_before_mapping) {
     file_.errors().attempt("memory.map", [&] {
       Mapping mapping = file_.map(offset_ + start_bytes, Access::write);
@@ -16,8 +16,9 @@ void StartWriter::prepare() noexcept {
       mapping_ = std::move(mapping);
     });
   }
-  is_prepared_ = mapping_.data() != nullptr && is_guard_in_place();
-  if (!is_prepared_) return;
+  const bool is_guarded = before != nullptr && before->is_prepared_;
+  is_prepared_ = mapping_.data() != nullptr && (is_guarded || is_guard_in_place());
+  if (!is_prepared_ || is_guarded) return;
   expect_faults();
   before_mapped_read();
 }

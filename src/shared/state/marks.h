@@ -15,6 +15,9 @@ struct alignas(128) MarkState {
   // Set for good by whoever finds another file's bytes in the main file (files/overwriting.h). After a death, the next
   // to look sets it.
   Atomic<uint64_t> overwritten;
+  // The pieces that have drawn a tally, and one that the header must have reached (files/overwriting.h). A death leaves
+  // the second lower, so a copy from that piece's time may pass.
+  Atomic<uint64_t> tallies_drawn, tally_stored;
   // These two are set for good (files/file_checks.h): by a handle that does not own the log, before it flushes, and by a
   // flush, before it publishes. After a death, the next flush looks again.
   Atomic<uint32_t> has_guest, files_in_doubt;
