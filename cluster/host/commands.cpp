@@ -21,7 +21,7 @@ std::string text_of_answer(const std::string& answer) {
 std::optional<Enrolment> enrolment_of(const Target& target) {
   std::optional<Enrolment> enrolment = Enrolment::read(Home(target.database));
   if (enrolment && !enrolment->database.empty()) return enrolment;
-  if (std::filesystem::exists(target.database) && glance_at_member(target.database).by_quorum)
+  if (has_database_at(target.database) && glance_at_member(target.database).by_quorum)
     throw Refused("this host does not know where etcd is; start its relay with --etcd");
   return std::nullopt;
 }
@@ -63,7 +63,7 @@ std::string promote_through_etcd(const Target& target, const Enrolment& enrolmen
     throw Refused("this host's relay must be running, so that it can tell whether there is still a primary");
   if (report.primary.state != "away" && report.role != "primary")
     throw Refused("the primary '" + report.primary.name + "' is still there; use `wharf cluster switch`");
-  if (!std::filesystem::exists(target.database) || glance_at_member(target.database).is_half_copied)
+  if (!has_database_at(target.database) || glance_at_member(target.database).is_half_copied)
     fail(Errc::invalid_argument, target.database.string(),
          "has no whole copy, so it cannot become the primary");
   check_nobody_is_elected(target, enrolment);
@@ -142,7 +142,7 @@ HostReport report_on(const Target& target, double lag_seconds_max) {
       .role = "standby", .relay = answer.has_relay ? "silent" : "stopped", .primary = {.state = "away"}};
   if (answer.text) {
     report = parse_report(text_of_answer(*answer.text));
-  } else if (!answer.has_relay || std::filesystem::exists(target.database)) {
+  } else if (!answer.has_relay || has_database_at(target.database)) {
     const Glance glance = glance_at_member(target.database);
     report.database = glance.database;
     report.quorum = glance.by_quorum;

@@ -9,6 +9,11 @@
 
 namespace wharf::cluster {
 
+bool has_database_at(const std::filesystem::path& path) {
+  const std::optional<platform::File> file = platform::File::open(path.string(), platform::Access::read);
+  return file && file->status().size != 0;
+}
+
 Glance glance_at(Database& database) {
   const Pager& pager = Database::State::engine_behind(database).pager();
   const Region& region = pager.log().region();

@@ -19,6 +19,9 @@ struct Glance {
   uint64_t stored = 0;  // the last commit, confirmed or not, which is of that epoch
 };
 
+// An empty file is none. An open that is refused may leave one.
+bool has_database_at(const std::filesystem::path& path);
+
 Glance glance_at(Database& database);
 Glance glance_at(const std::filesystem::path& path);
 Glance glance_at_member(const std::filesystem::path& path);  // Errc::invalid_argument if it is none

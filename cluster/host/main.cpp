@@ -9,6 +9,7 @@
 #include "formats/bytes.h"
 #include "host/archive_commands.h"
 #include "host/commands.h"
+#include "host/glance.h"
 #include "host/service.h"
 #include "host/while_primary.h"
 #include "terminal.h"
@@ -100,7 +101,7 @@ void archive_patiently(const archive::ArchiverOptions& options) {
   for (std::string last_failure; !options.store.interrupted();
        platform::sleep_for(500 * platform::millisecond)) {
     try {
-      if (std::filesystem::exists(options.database)) return archive::Archiver(options).run();
+      if (has_database_at(options.database)) return archive::Archiver(options).run();
     } catch (const std::exception& error) {
       if (std::exchange(last_failure, error.what()) != error.what())
         log_line("cannot archive yet: " + last_failure);

@@ -27,11 +27,7 @@ std::string page_format() {
 
 RealEngine::RealEngine(std::string path, std::string directory, EngineOptions options)
     : path_(std::move(path)), directory_(std::move(directory)), options_(std::move(options)) {
-  if (has_file()) open();
-}
-
-bool RealEngine::has_file() const {
-  return platform::File::open(path_, platform::Access::read).has_value();
+  if (has_database_at(path_)) open();
 }
 
 Pager& RealEngine::pager() const {
@@ -63,9 +59,13 @@ void RealEngine::join_quorum(const std::string& database_id) {
   const char* const end = database_id.data() + database_id.size();
   if (database_id.empty() || std::from_chars(database_id.data(), end, id, 16).ptr != end)
     throw Refused("'" + database_id + "' is no database's id");
-  has_outer_quorum_file_ = write_quorum_file(path_, replica_ ? &pager().files().main() : nullptr, id);
+  write_quorum_file(path_, replica_ ? &pager().files().main() : nullptr, id);
   if (replica_) replica_->join_quorum();
   has_quorum_ = true;
+}
+
+bool RealEngine::mark_machine() const {
+  return write_outer_marks(pager().files().main(), pager().log().region().header().database_id, has_quorum_);
 }
 
 void RealEngine::start_ringing(std::function<void()> ring, CopyServer::Log log) {
@@ -130,11 +130,11 @@ void RealEngine::leave() {
 std::string RealEngine::promote() {
   if (!has_history())
     fail(Errc::invalid_argument, path_, "has no whole copy, so it cannot become the primary");
-  if (replica_->confirms_alone()) return "This host is the primary already.";
+  const bool was_primary = replica_->confirms_alone();
   const replica::Place last = replica_->last();
   receiver().discard();
   receiver_.reset();
-  // This host may have missed any number of promotions, so only a clock can put this one after them.
+  // This host may have missed any number of promotions, even if it takes itself for the primary. So only a clock can put this one after them.
   const auto milliseconds =
       static_cast<uint64_t>(std::max<int64_t>(platform::file_time_now() / platform::millisecond, 0));
   try {
@@ -144,6 +144,7 @@ std::string RealEngine::promote() {
     fail(Errc::outcome_unknown, path_,
          "may be the primary now, so promote no other host; see `wharf cluster status`: ", error.what());
   }
+  if (was_primary) return "This host is the primary already, and now outranks any that was promoted before.";
   return concat("This host is the primary now, with the commits up to ", last.number, ".");
 }
 
@@ -284,7 +285,7 @@ bool RealEngine::take_part(const CopyPart& part) try {
 } catch (const Error& error) {
   if (error.code() == Errc::corrupt && receiver_) refusing([&] { receiver_->discard(); });
   receiver_.reset();
-  if (!replica_ && has_file()) throw;
+  if (!replica_ && has_database_at(path_)) throw;
   throw Refused(error.what());
 }
 

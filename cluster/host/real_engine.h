@@ -40,9 +40,9 @@ class RealEngine final : public Engine {
 
   // From now on nothing at this name answers by itself, even if older files are put there. Throws Error or Refused.
   void join_quorum(const std::string& database_id);
+  bool mark_machine() const;  // as write_outer_marks
 
   bool has_quorum() const { return has_quorum_; }
-  bool has_outer_quorum_file() const { return has_outer_quorum_file_; }
   bool has_database() const { return replica_.has_value(); }
   Pager& pager() const;
   bool has_lost_database() const;                                  // since its file was moved or deleted
@@ -89,7 +89,6 @@ class RealEngine final : public Engine {
  private:
   // With half of a copy it counts as empty.
   bool has_history() const { return replica_ && !replica_->is_copying(); }
-  bool has_file() const;
   void open();
   void note_features();
   void keep_log();
@@ -110,7 +109,6 @@ class RealEngine final : public Engine {
   std::string database_id_;
   std::optional<uint64_t> log_keep_bytes_;
   bool has_quorum_ = false;
-  bool has_outer_quorum_file_ = false;
   bool is_draining_ = false;
   std::function<void()> end_spare_ = [] {};
   std::function<void()> ring_;

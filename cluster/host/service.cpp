@@ -11,6 +11,7 @@ namespace wharf::cluster {
 namespace {
 
 constexpr Time tend_gap = std::chrono::seconds(1);
+constexpr Time mark_gap = std::chrono::minutes(10);
 constexpr Time drain_max = std::chrono::seconds(5);
 constexpr Time watch_nap = std::chrono::milliseconds(100);
 constexpr Time lagging_batch_gap = std::chrono::milliseconds(1);
@@ -29,7 +30,7 @@ Home locked_home(const ServiceOptions& options) {
   Home home(options.database);
   std::string rejoins;  // the id of a database whose whole folder is from before its cluster
   const bool knows_etcd = !options.relay.etcd.endpoints.empty() || Enrolment::read(home);
-  if (std::filesystem::exists(options.database)) {
+  if (has_database_at(options.database)) {
     const Glance glance = glance_at(options.database);
     if (!glance.is_member && finds_quorum(options_for_database(options.relay, glance.database))) {
       rejoins = glance.database;
@@ -155,14 +156,16 @@ bool Service::outranks(const Greeting& rival) {
   return now >= is_new_until_ && (rival.epoch < epoch || now - rival_met_at_ < rival_patience);
 }
 
-void Service::tend_quorum_files() {
-  const Record* record = relay_.record();
-  if (record == nullptr || !engine_.has_database()) return;
-  if (record->removed.contains(options_.relay.name))
-    remove_outer_quorum_files(home_.database().string(), &engine_.pager().files().main());
-  if (!std::exchange(has_checked_quorum_files_, true) && !engine_.has_outer_quorum_file())
+// They are written again and again, since old files are cleared from /var/tmp.
+void Service::tend_marks(Time now) {
+  if (!engine_.has_database()) return;
+  if (const Record* record = relay_.record(); record != nullptr && record->removed.contains(options_.relay.name))
+    return remove_outer_marks(home_.database().string(), &engine_.pager().files().main());
+  if (now < mark_at_) return;
+  const bool is_first = std::exchange(mark_at_, now + mark_gap) == Time();
+  if (!engine_.mark_machine() && is_first)
     options_.relay.log(
-        "nothing outside the database's folder says that it is in a quorum; let this user write to "
+        "nothing outside the database's volume says that it is in a cluster; let this user write to "
         "/var/lib/wharf");
 }
 
@@ -174,6 +177,7 @@ void Service::run() {
   for (Time look_at{}, tend_at{}; !options_.engine.handle.interrupted();) {
     if (!watcher.joinable() && engine_.has_database()) {
       relay_.set_database(engine_.database_id());
+      put_up_with([&] { tend_marks(steady_now()); });
       watcher = std::jthread(std::bind_front(&Service::watch, this));
     }
     relay_.turn(&lock, [this](const auto& has_input) { return engine_.poll_news(has_input); });
@@ -196,7 +200,7 @@ void Service::run() {
     if (engine_.has_lost_database())
       throw Error(Errc::io, home_.database().string() + ": was moved or deleted, so its relay stops");
     put_up_with([&] { engine_.tend(relay_.node().status()); });
-    put_up_with([&] { tend_quorum_files(); });
+    put_up_with([&] { tend_marks(now); });
   }
 }
 

@@ -38,7 +38,7 @@ class Service {
   void enrol_if_due(Time now);
   void yield_to_a_later_primary();
   bool outranks(const Greeting& rival);
-  void tend_quorum_files();
+  void tend_marks(Time now);
   std::string answer(const std::string& request, bool is_trusted);
   HostReport report();
   std::string demote();
@@ -58,7 +58,7 @@ class Service {
   Time is_new_until_ = steady_now() + std::chrono::seconds(10);  // or until this relay promotes its host
   Time rival_met_at_{};
   Time rival_seen_at_{};
-  bool has_checked_quorum_files_ = false;
+  Time mark_at_{};
   std::string last_trouble_;
   Time trouble_at_{};
 };

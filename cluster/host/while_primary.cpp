@@ -7,6 +7,7 @@
 #include <csignal>
 #include <thread>
 
+#include "host/glance.h"
 #include "host/home.h"
 #include "net/relay.h"
 #include "wharf/wharf.h"
@@ -67,7 +68,7 @@ class Program {
 int run_while_primary(const std::filesystem::path& path, std::vector<std::string> words,
                       const std::function<bool()>& is_stopping) {
   std::signal(SIGCHLD, SIG_DFL);  // or the kernel would reap it
-  while (!std::filesystem::exists(path) && std::filesystem::exists(Home(path).directory()) && !is_stopping())
+  while (!has_database_at(path) && std::filesystem::exists(Home(path).directory()) && !is_stopping())
     std::this_thread::sleep_for(look_gap);  // for a first copy
   if (is_stopping()) return 0;
   Database database = Database::open(path, {.read_only = true, .local_reads = true});

@@ -40,13 +40,11 @@ Status FixedNode::status() const {
 }
 
 void FixedNode::take_role(const Context& context) {
-  if (engine_->allows_writes() == leads()) return;
+  const bool was_promoted_again = leader_ && leader_->first().epoch != engine_->last().epoch;
+  if (engine_->allows_writes() == leads() && !was_promoted_again) return;
   for (const Name& peer : links_.peers()) hang_up(peer);
-  if (leads()) {
-    leader_.reset();
-  } else {
-    leader_.emplace(context);
-  }
+  leader_.reset();
+  if (engine_->allows_writes()) leader_.emplace(context);
   context.note(leads() ? "this host is the primary" : "this host is a standby");
 }
 

@@ -13,6 +13,6 @@ Testers, which are models, found these. The tests are in `tests/cluster/one_hist
 | The status pointed to a survivor that lacked a commit | It showed the confirmed commit | It shows the stored one too |
 | A returning primary demoted its replacement | A host's own count of epochs misses promotions | Epochs come from the clock, and a new relay yields when in doubt, so both hosts may stop |
 | A standby lacked a load's pages | Equal commits were taken for equal pages | Files from before `init` take a whole copy |
-| In the model, a restored primary confirmed a lost commit | Its image held an acknowledgement from before its own sync | A round follows each sync, which costs two more messages for each standby. `NO_ROUND_AFTER_SYNC` fails without it. Three searches with one commit hold, and one with two ran out of memory |
+| In the model, a restored primary confirmed a lost commit | Its image held an acknowledgement from before its own sync | A round follows each sync, which costs two more messages for each standby. `NO_ROUND_AFTER_SYNC` fails without it. [The model then holds](what-no-host-can-know.md) |
 | A removed host joined again | etcd forgot it | The record lists it, and 0.6 cannot read such a record |
 | Any user could read etcd's password, or lock the relay's folder | The modes were 0644 and 0755 | The notes are private, the folder is 0711, and URLs are masked |

@@ -1,5 +1,6 @@
 #include "files/quorum_file.h"
 
+#include <algorithm>
 #include <filesystem>
 
 namespace wharf {
@@ -10,22 +11,18 @@ using platform::Path;
 
 namespace {
 
-// A place for a copy outside the database's folder.
-struct OuterPlace {
-  Path path;
-  bool is_last_resort =
-      false;  // since programs may each see another such directory, and old files are cleared from it
-};
+constexpr const char* of_quorum = "quorum";
+constexpr const char* of_any_host = "host";
 
-// The first goes by the folder's own name, so that it holds however the directory around that is mounted or moved.
-std::vector<OuterPlace> outer_places(const Path& main) {
+// The places for a mark outside the database's folder. The first goes by the folder's own name, so that it holds however the
+// directory around that is mounted or moved. The others are the machine's, and so outlast the database's whole volume.
+std::vector<Path> outer_places(const Path& main, const char* kind = of_quorum) {
   const std::filesystem::path whole = main.text();
   if (!whole.is_absolute()) return {};
   const std::filesystem::path folder = whole.parent_path();
-  const auto name_for = [](const std::string& way) { return concat(".wharf-quorum-", checksum(way)); };
-  return {{(folder.parent_path() / name_for(folder.filename() / whole.filename())).string()},
-          {"/var/lib/wharf/" + name_for(whole)},
-          {"/var/tmp/" + name_for(whole), true}};
+  const auto name_for = [&](const std::string& way) { return concat(".wharf-", kind, "-", checksum(way)); };
+  return {(folder.parent_path() / name_for(folder.filename() / whole.filename())).string(),
+          "/var/lib/wharf/" + name_for(whole), "/var/tmp/" + name_for(whole)};
 }
 
 uint32_t owner_of(const File* file) {
@@ -63,6 +60,23 @@ void remove_durably(const Path& path) {
   if (file) file->sync_directory(path);
 }
 
+bool is_claimed_by_relay(const Path& main) {
+  const Path directory = relay_directory_of(main);
+  return platform::size_of(concat(directory, "/", host_file_name)) && !platform::may_be_a_strangers(directory);
+}
+
+std::string way_out(const Path& main) {
+  std::string text = "If this host has left that cluster, delete";
+  if (platform::size_of(quorum_file_path(main))) text += " " + quorum_file_path(main).text();
+  if (is_claimed_by_relay(main)) text += " " + relay_directory_of(main).text();
+  for (const char* kind : {of_quorum, of_any_host}) {
+    for (const Path& place : outer_places(main, kind)) {
+      if (platform::size_of(place)) text += " " + place.text();
+    }
+  }
+  return text;
+}
+
 }  // namespace
 
 Path quorum_file_path(const Path& main) {
@@ -77,10 +91,10 @@ void check_may_create(const Path& main) {
   if (platform::size_of(main).value_or(0) != 0) return;
   if (read_quorum_file(main, nullptr))
     fail_in_quorums_place(Errc::not_found, main, "has no database until its relay has copied that");
-  const Path directory = relay_directory_of(main);
-  if (platform::size_of(concat(directory, "/", host_file_name)) && !platform::may_be_a_strangers(directory)) {
+  const auto has_mark = [](const Path& place) { return read_id(place, nullptr).has_value(); };
+  if (is_claimed_by_relay(main) || std::ranges::any_of(outer_places(main, of_any_host), has_mark)) {
     fail(Errc::not_found, main, "belongs to a cluster, and has no database until its relay has copied that. ",
-         "If this host has left that cluster, delete ", directory);
+         way_out(main));
   }
 }
 
@@ -89,42 +103,43 @@ std::optional<uint64_t> read_quorum_file(const Path& main, const File* file) {
   if (file != nullptr && platform::owner_if_unreadable(quorum_file_path(main)) &&
       !file->is_in_sticky_directory())
     return unreadable_id;
-  for (const OuterPlace& place : outer_places(main)) {
-    if (const std::optional<uint64_t> id = read_id(place.path, file)) return id;
+  for (const Path& place : outer_places(main)) {
+    if (const std::optional<uint64_t> id = read_id(place, file)) return id;
   }
   return std::nullopt;
 }
 
-bool write_quorum_file(const Path& main, const File* file, uint64_t database_id) {
+void write_quorum_file(const Path& main, const File* file, uint64_t database_id) {
   write_id(quorum_file_path(main), main.with_name(concat(".", main.name(), "-joins")), file, database_id);
-  bool has_outer = false;
-  if (file == nullptr) return has_outer;
-  for (const OuterPlace& place : outer_places(main)) {
-    if (place.is_last_resort && has_outer) break;
-    has_outer |= !caught([&] { write_id(place.path, place.path + "-new", file, database_id); },
-                         Errc::read_only, Errc::not_found, Errc::no_space, Errc::io);
-  }
-  return has_outer;
+  if (file != nullptr) write_outer_marks(*file, database_id, true);
 }
 
-void remove_outer_quorum_files(const Path& main, const File* file) {
-  for (const OuterPlace& place : outer_places(main)) {
-    if (read_id(place.path, file)) remove_durably(place.path);
+bool write_outer_marks(const File& main, uint64_t database_id, bool by_quorum) {
+  const auto write = [&](const Path& place) {
+    return !caught([&] { write_id(place, place + "-new", &main, database_id); }, Errc::read_only,
+                   Errc::not_found, Errc::no_space, Errc::io);
+  };
+  const std::vector<Path> places = outer_places(main.path(), by_quorum ? of_quorum : of_any_host);
+  if (places.empty()) return false;
+  write(places.front());
+  return std::any_of(places.begin() + 1, places.end(), write);
+}
+
+void remove_outer_marks(const Path& main, const File* file) {
+  for (const char* kind : {of_quorum, of_any_host}) {
+    for (const Path& place : outer_places(main, kind)) {
+      if (read_id(place, file)) remove_durably(place);
+    }
   }
 }
 
 void remove_quorum_file(const File& main) {
-  remove_outer_quorum_files(main.path(), &main);
+  remove_outer_marks(main.path(), &main);
   if (read_quorum_file(main.path(), &main)) remove_durably(quorum_file_path(main.path()));
 }
 
 void fail_in_quorums_place(Errc code, const Path& main, std::string_view what) {
-  std::string files = platform::size_of(quorum_file_path(main)) ? " " + quorum_file_path(main).text() : "";
-  for (const OuterPlace& place : outer_places(main)) {
-    if (platform::size_of(place.path)) files += " " + place.path.text();
-  }
-  fail(code, main, "is the place of a quorum's member, and ", what,
-       ". If this host has left that cluster, delete", files);
+  fail(code, main, "is the place of a quorum's member, and ", what, ". ", way_out(main));
 }
 
 }  // namespace wharf

@@ -1,7 +1,8 @@
 // The *quorum file*, ".NAME-quorum", says that whatever has the name NAME is a member of a quorum. It stays when the database's
 // own files are replaced, and so tells files from before the quorum, which would answer by themselves, from a lone database.
 //
-// It has copies outside the database's folder, for when all of that is emptied or put back.
+// It has copies outside the database's folder, for when all of that is emptied or put back. These are the *outer marks*. A host
+// of lagging standbys has such marks too, which only keep a new database from being made at its name.
 #pragma once
 
 #include "platform/file.h"
@@ -22,10 +23,12 @@ constexpr uint64_t unreadable_id = 0;
 
 // The id of the quorum's database, if that name has a quorum file. `file` is the main file, if there is one.
 std::optional<uint64_t> read_quorum_file(const platform::Path& main, const platform::File* file);
-// These are durable. The first says whether it could put a copy outside the folder, which it tries once there is a main file.
-bool write_quorum_file(const platform::Path& main, const platform::File* file, uint64_t database_id);
+// These are durable. The first writes the outer marks too, once there is a main file.
+void write_quorum_file(const platform::Path& main, const platform::File* file, uint64_t database_id);
 void remove_quorum_file(const platform::File& main);
-void remove_outer_quorum_files(const platform::Path& main, const platform::File* file);
+// Says whether it could put one in a directory of the machine's.
+bool write_outer_marks(const platform::File& main, uint64_t database_id, bool by_quorum);
+void remove_outer_marks(const platform::Path& main, const platform::File* file);
 
 // `what` completes "NAME is the place of a quorum's member, and".
 [[noreturn]] void fail_in_quorums_place(Errc code, const platform::Path& main, std::string_view what);

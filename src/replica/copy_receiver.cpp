@@ -278,7 +278,9 @@ void CopyReceiver::install_as(const platform::Path& path, Confirming confirming)
   allocate_first_reserve(file);
   main_->sync();
   reached("copy.before_rename");
-  if (!platform::rename_to_free_name(file.path(), path))
+  if (platform::size_of(path) == 0)  // which nobody may fill, since the relay has claimed the name
+    platform::rename_file(file.path(), path);
+  else if (!platform::rename_to_free_name(file.path(), path))
     fail(Errc::invalid_argument, path, "was created while it was being copied, and was left untouched; ",
          "move it away, and start no program that creates it before the first copy is there");
   file.sync_directory(path);

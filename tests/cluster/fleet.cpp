@@ -37,7 +37,7 @@ Finished run(const Words& words) {
 }
 
 Site::~Site() {
-  EXPECT_NO_THROW(remove_outer_quorum_files(path(), nullptr));
+  EXPECT_NO_THROW(remove_outer_marks(path(), nullptr));
   if (testing::Test::HasFailure() || std::uncaught_exceptions() > 0 ||
       std::getenv("WHARF_SHOW_LOGS") != nullptr)
     std::cerr << "The log of " << name_ << ":\n" << file_text(directory_.file("log"));

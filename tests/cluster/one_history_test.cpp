@@ -1,4 +1,7 @@
 // No host answers or confirms by itself, and no slip of the operator's starts a second history.
+#include <fstream>
+
+#include "files/quorum_file.h"
 #include "fleet.h"
 #include "host/real_engine.h"
 #include "refusals.h"
@@ -172,6 +175,50 @@ TEST_F(OneHistory, OtherUsersCanNeitherSeeEtcdsPasswordNorLockTheRelaysFolder) {
   for (const std::string& path : {a_.home(), a_.home() + "/etcd"})
     EXPECT_EQ(fs::status(path).permissions() & (fs::perms::group_read | fs::perms::others_read),
               fs::perms::none);
+}
+
+TEST_F(OneHistory, AVolumeThatWasPutBackOrEmptiedTakesNoCommit) {
+  const fs::path volume = directory_.file("volume");
+  const std::string path = volume / "wharf" / "yard.db";
+  const auto put = [&] { return run({WHARF_COMMAND, "put", path, "t", "k", "v", "--timeout", "0.2"}); };
+  fs::create_directories(volume / "wharf");
+  create_small(path).table("rows");
+  fs::copy(volume, directory_.file("image"), fs::copy_options::recursive);
+  const std::string url = etcd_.emplace().options().endpoints.front();
+  ASSERT_EQ(run({WHARF_COMMAND, "cluster", "init", path, "--etcd", url}).status, 0);
+  fs::remove_all(volume);
+  fs::rename(directory_.file("image"), volume);
+  EXPECT_THAT(put().output, HasSubstr("files from before that quorum"));
+  fs::remove_all(volume);
+  fs::create_directories(volume / "wharf");
+  EXPECT_THAT(put().output, HasSubstr("has no database until"));
+  remove_outer_marks(path, nullptr);
+}
+
+TEST_F(OneHistory, ALaggingStandbysEmptiedFolderTakesNoCommitAndAnEmptyFileThereStopsNoCopy) {
+  a_.expect_command({"init", "--lagging", "--key-out", key_}, 0, "");
+  start_all("following");
+  b_.stop();
+  fs::remove_all(folder_of(b_));
+  fs::create_directory(folder_of(b_));
+  ASSERT_EQ(error_of_a_write(b_), Errc::not_found);
+  std::ofstream(b_.path()).close();
+  b_.start();
+  b_.await_status(0, "following");
+}
+
+TEST_F(OneHistory, APrimaryThatIsPromotedAgainOutranksTheHostThatHadReplacedIt) {
+  a_.expect_command({"init", "--lagging", "--key-out", key_}, 0, "");
+  start_all("following");
+  b_.stop();
+  b_.expect_command({"promote", "--accept-loss"}, 0, "");
+  a_.expect_command({"promote", "--accept-loss"}, 0, "");
+  const uint64_t epoch = a_.open().role().epoch;
+  ASSERT_GT(epoch, b_.open().role().epoch);
+  c_.await_status(0, "epoch " + std::to_string(epoch));
+  b_.start();
+  b_.await_status(1, "role      standby");
+  EXPECT_EQ(a_.open().role().role, wharf::Role::primary);
 }
 
 }  // namespace

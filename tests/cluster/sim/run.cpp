@@ -240,7 +240,6 @@ class Run {
   // One host at a time may have forgotten what it had synced, and never the only voter.
   bool may_forget(Host& host) {
     if (is_mended_ || world_.record().voters.size() < 2 || another_has_forgotten(host)) return false;
-    if (images_.size() != images_.count(&host)) return false;
     forgetful_ = &host;
     sessions_when_forgotten_ = world_.record().sessions;
     return true;
@@ -271,12 +270,8 @@ class Run {
 
   bool restore(Host& host) {
     if (!host.node || host.node->record().voters.size() < 2) return false;
-    if (another_has_forgotten(host) || images_.size() != images_.count(&host)) return false;
     const Machine& image = host;
-    const Time span = up_to(4s);
-    images_.insert(&host);
-    world_.after(span, [this, &host] { images_.erase(images_.find(&host)); });
-    return forget_soon(host, span, "restores with memory",
+    return forget_soon(host, up_to(4s), "restores with memory",
                        [this, &host, image] { world_.restore(host, image); });
   }
 
@@ -425,7 +420,6 @@ class Run {
   bool hands_over_ = false;  // when it leaves a host with a spare
   bool is_mended_ = false;
   Host* forgetful_ = nullptr;
-  std::multiset<const Host*> images_;  // a restored host counts as having forgotten since its image was taken
   uint64_t sessions_when_forgotten_ = 0;
   Counts counts_;
 };
