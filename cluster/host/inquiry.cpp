@@ -86,6 +86,13 @@ void check_no_peer_has_a_quorum(const RelayOptions& options) {
   }
 }
 
+bool finds_later_primary(const RelayOptions& options, uint64_t own_epoch) {
+  return std::ranges::any_of(options.join, [&](const std::string& address) {
+    const std::optional<Greeting> theirs = greet_other(options, address, Purpose::found_quorum);
+    return theirs && (theirs->leads || theirs->epoch > own_epoch);
+  });
+}
+
 bool finds_quorum(const RelayOptions& options) {
   if (!options.etcd.endpoints.empty()) return Etcd(options.etcd, options.database).find().has_value();
   return std::ranges::any_of(options.join, [&](const std::string& address) {

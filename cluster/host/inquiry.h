@@ -17,5 +17,7 @@ bool finds_quorum(const RelayOptions& options);
 void check_no_peer_has_a_quorum(const RelayOptions& options);
 // Whether a relay with this one's name answers at another address. Throws Refused if one there has another key.
 bool finds_twin(const RelayOptions& options, const std::string& address);
+// Whether a host in `join` is a primary by itself, or has followed one since that epoch.
+bool finds_later_primary(const RelayOptions& options, uint64_t own_epoch);
 
 }  // namespace wharf::cluster

@@ -114,10 +114,17 @@ double RealEngine::share_received() const {
   return static_cast<double>(receiver_->next()) / receiver_->source().page_count;
 }
 
-// The epoch's first commit makes sure that there is one.
+// This host may have missed any number of promotions, or have forgotten an earlier cluster. Only a clock can put it after those.
+void RealEngine::begin_own_epoch() {
+  const auto milliseconds =
+      static_cast<uint64_t>(std::max<int64_t>(platform::file_time_now() / platform::millisecond, 0));
+  const uint64_t epoch = std::max(replica_.value().last().epoch + 1, milliseconds);
+  replica_->begin_epoch(epoch, replica::Confirming::alone);
+}
+
 void RealEngine::found() {
   keep_log();
-  replica_.value().begin_epoch(replica_->last().epoch + 1, replica::Confirming::alone);
+  begin_own_epoch();
 }
 
 void RealEngine::leave() {
@@ -134,11 +141,8 @@ std::string RealEngine::promote() {
   const replica::Place last = replica_->last();
   receiver().discard();
   receiver_.reset();
-  // This host may have missed any number of promotions, even if it takes itself for the primary. So only a clock can put this one after them.
-  const auto milliseconds =
-      static_cast<uint64_t>(std::max<int64_t>(platform::file_time_now() / platform::millisecond, 0));
   try {
-    replica_->begin_epoch(std::max(last.epoch + 1, milliseconds), replica::Confirming::alone);
+    begin_own_epoch();
   } catch (const Error& error) {
     if (!replica_->confirms_alone()) throw;
     fail(Errc::outcome_unknown, path_,

@@ -90,6 +90,7 @@ class RealEngine final : public Engine {
   // With half of a copy it counts as empty.
   bool has_history() const { return replica_ && !replica_->is_copying(); }
   void open();
+  void begin_own_epoch();
   void note_features();
   void keep_log();
   replica::CopyReceiver& receiver() const;

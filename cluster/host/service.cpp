@@ -90,12 +90,35 @@ Service::Service(ServiceOptions options)
   EtcdOptions& etcd = options_.relay.etcd;
   const std::optional<Enrolment> saved = Enrolment::read(home_);
   if (saved && etcd.endpoints.empty()) etcd.endpoints = saved->etcd.endpoints;
-  if (saved && etcd.authority_file.empty() && etcd.certificate_file.empty())
-    etcd = {etcd.endpoints, saved->etcd.authority_file, saved->etcd.certificate_file, saved->etcd.key_file};
-  if (!etcd.endpoints.empty() && engine_.allows_writes()) note_founder(home_, engine_.last().epoch);
-  if (!etcd.endpoints.empty()) take_up_etcd(etcd.endpoints, engine_.database_id());
+  if (saved && etcd.authority_file.empty()) etcd.authority_file = saved->etcd.authority_file;
+  if (saved && etcd.certificate_file.empty()) {
+    etcd.certificate_file = saved->etcd.certificate_file;
+    etcd.key_file = saved->etcd.key_file;
+  }
+  if (!etcd.endpoints.empty() && (saved || engine_.has_quorum() || may_enter_quorum())) {
+    if (engine_.allows_writes()) note_founder(home_, engine_.last().epoch);
+    take_up_etcd(etcd.endpoints, engine_.database_id());
+  }
   if (engine_.has_quorum()) relay_.await_etcd();  // of which a member tells it, if its home was lost
   engine_.start_ringing([this] { relay_.ring(); }, [this](const std::string& line) { relay_.log(line); });
+}
+
+// That step cannot be undone, so etcd must have answered first. A standby that stays out is invited once there is a quorum.
+bool Service::may_enter_quorum() {
+  const RelayOptions own = options_for_database(options_.relay, engine_.database_id());
+  Etcd etcd(own.etcd, own.database);  // which checks the URLs
+  if (!engine_.has_database()) return false;
+  if (etcd.find()) return true;
+  if (engine_.allows_writes() && finds_later_primary(own, engine_.last().epoch))
+    step_down("another host has been promoted, so this one founds no quorum.");
+  if (!engine_.allows_writes())
+    own.log("etcd has no quorum of this database yet, so this standby may lag until it has");
+  return engine_.allows_writes();
+}
+
+void Service::step_down(const std::string& cause) {
+  const ScopeExit stop([&]() noexcept { engine_.stop_leading(); });
+  options_.relay.log(cause + " " + engine_.stop_writers());
 }
 
 void Service::take_up_etcd(const std::vector<std::string>& endpoints, const std::string& database) {
@@ -141,9 +164,7 @@ void Service::yield_to_a_later_primary() {
   if (!rival->etcd.empty())
     throw Refused("'" + rival->from + "' has a primary of its own; demote this host, or that primary");
   if (outranks(*rival)) return;
-  const ScopeExit stop([&]() noexcept { engine_.stop_leading(); });
-  options_.relay.log("'" + rival->from + "' is a primary too, and may have been promoted later. " +
-                     engine_.stop_writers());
+  step_down("'" + rival->from + "' is a primary too, and may have been promoted later.");
 }
 
 // Epochs come from clocks, which may be wrong. So a host that has just returned goes on only if it knows that it took the rival's place.
@@ -159,7 +180,8 @@ bool Service::outranks(const Greeting& rival) {
 // They are written again and again, since old files are cleared from /var/tmp.
 void Service::tend_marks(Time now) {
   if (!engine_.has_database()) return;
-  if (const Record* record = relay_.record(); record != nullptr && record->removed.contains(options_.relay.name))
+  if (const Record* record = relay_.record();
+      record != nullptr && record->removed.contains(options_.relay.name))
     return remove_outer_marks(home_.database().string(), &engine_.pager().files().main());
   if (now < mark_at_) return;
   const bool is_first = std::exchange(mark_at_, now + mark_gap) == Time();

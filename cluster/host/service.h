@@ -34,6 +34,8 @@ class Service {
 
  private:
   void watch(const std::stop_token& stop);
+  bool may_enter_quorum();
+  void step_down(const std::string& cause);
   void take_up_etcd(const std::vector<std::string>& endpoints, const std::string& database);
   void enrol_if_due(Time now);
   void yield_to_a_later_primary();

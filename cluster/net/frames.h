@@ -24,7 +24,7 @@ struct Greeting {
   Name to;              // empty from the end that accepted
   std::string address;  // at which others reach it
   bool leads = false;   // the operator has made it the primary
-  uint64_t epoch = 0;   // of its last commit, if it leads
+  uint64_t epoch = 0;   // of its last commit, unless etcd elects the primary
   std::string etcd;     // its URLs, with commas between them, if that elects the primary instead
 
   bool operator==(const Greeting&) const = default;

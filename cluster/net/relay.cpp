@@ -218,7 +218,7 @@ void Relay::add_link(Descriptor socket, const Name& peer, const std::string& add
                     .to = peer,
                     .address = options_.address,
                     .leads = leads_alone() && !awaits_etcd_,
-                    .epoch = leads_alone() ? engine_.last().epoch : 0};
+                    .epoch = fixed_ ? engine_.last().epoch : 0};
   for (const std::string& url : options_.etcd.endpoints)
     greeting.etcd += (greeting.etcd.empty() ? "" : ",") + url;
   links_.push_back({Connection(tls_, std::move(socket), greeting), peer, address, !peer.empty(), steady_now(),

@@ -10,3 +10,10 @@ Testers, which are models, found these ways round [the first fixes](hosts-answer
 | A refused SQLite or LMDB open left an empty file, and the relay then ended at every start | The relay took it for a database | An empty file is none, and the first copy replaces it | the second above |
 
 **Cost.** Deleting a host's whole tree cannot be told from losing it. So a new database at that path is refused until the mark, which the message names, is deleted too.
+
+| found next | cause | fix | test |
+|---|---|---|---|
+| After `leave` and `init`, a dead former primary ousted the live one | Epochs began again at 1 | `init` takes its epoch from the clock too | `EpochsGoOnRising…` |
+| Another user's program made a database in an emptied folder | A mark in `/var/tmp` counted only for its owner | With no database, root's and the folder's owner's count too | `TheMarkOfAnEmptiedFoldersOwner…`, not run without the fix |
+| A replaced primary that returned with `--etcd` founded a quorum of old rows | It asked its peers only for a quorum | It steps down if one leads, or has a later epoch | `APrimaryThatWasReplacedFoundsNoQuorum` |
+| An etcd that refused, or `--etcd` on a lagging standby, stopped that host for good | The files were marked before etcd was asked | Nothing changes until etcd has answered, and on a standby until it has the record | `AnEtcdThatHasNoQuorum…` |

@@ -25,25 +25,28 @@ std::vector<Path> outer_places(const Path& main, const char* kind = of_quorum) {
           "/var/lib/wharf/" + name_for(whole), "/var/tmp/" + name_for(whole)};
 }
 
-uint32_t owner_of(const File* file) {
-  return file != nullptr ? file->status().owner : platform::own_user();
+// In a directory such as /tmp, a stranger could otherwise shut a database's users out.
+bool may_mark(uint32_t user, const Path& main, const File* file) {
+  if (file != nullptr) return user == file->status().owner;
+  return user == 0 || user == platform::own_user() || user == platform::owner_at(main.with_name("."));
 }
 
-std::optional<uint64_t> read_id(const Path& path, const File* file) {
+std::optional<uint64_t> read_id(const Path& path, const Path& main, const File* file) {
   if (!platform::size_of(path)) return std::nullopt;
   const std::optional<File> found = File::open_found(path, Access::read);
-  if (!found)
-    return platform::owner_if_unreadable(path) == owner_of(file) ? std::optional(unreadable_id)
-                                                                 : std::nullopt;
-  // In a directory such as /tmp, a stranger could otherwise shut a database's users out.
-  if (found->is_in_sticky_directory() && found->status().owner != owner_of(file)) return std::nullopt;
+  if (!found) {
+    const std::optional<uint32_t> owner = platform::owner_if_unreadable(path);
+    return owner && may_mark(*owner, main, file) ? std::optional(unreadable_id) : std::nullopt;
+  }
+  if (found->is_in_sticky_directory() && !may_mark(found->status().owner, main, file)) return std::nullopt;
   uint64_t database_id = 0;
   found->read(0, mutable_bytes_of(database_id));
   return database_id;
 }
 
-void write_id(const Path& path, const Path& partial, const File* file, uint64_t database_id) {
-  if (read_id(path, file) == database_id) return;
+void write_id(const Path& path, const Path& partial, const Path& main, const File* file,
+              uint64_t database_id) {
+  if (read_id(path, main, file) == database_id) return;
   platform::remove_file(partial);  // or else the creation fails
   const std::optional<File> made =
       file != nullptr ? File::create_like(partial, *file) : File::open(partial, Access::create);
@@ -62,7 +65,8 @@ void remove_durably(const Path& path) {
 
 bool is_claimed_by_relay(const Path& main) {
   const Path directory = relay_directory_of(main);
-  return platform::size_of(concat(directory, "/", host_file_name)) && !platform::may_be_a_strangers(directory);
+  return platform::size_of(concat(directory, "/", host_file_name)) &&
+         !platform::may_be_a_strangers(directory);
 }
 
 std::string way_out(const Path& main) {
@@ -91,7 +95,7 @@ void check_may_create(const Path& main) {
   if (platform::size_of(main).value_or(0) != 0) return;
   if (read_quorum_file(main, nullptr))
     fail_in_quorums_place(Errc::not_found, main, "has no database until its relay has copied that");
-  const auto has_mark = [](const Path& place) { return read_id(place, nullptr).has_value(); };
+  const auto has_mark = [&](const Path& place) { return read_id(place, main, nullptr).has_value(); };
   if (is_claimed_by_relay(main) || std::ranges::any_of(outer_places(main, of_any_host), has_mark)) {
     fail(Errc::not_found, main, "belongs to a cluster, and has no database until its relay has copied that. ",
          way_out(main));
@@ -99,24 +103,25 @@ void check_may_create(const Path& main) {
 }
 
 std::optional<uint64_t> read_quorum_file(const Path& main, const File* file) {
-  if (const std::optional<uint64_t> id = read_id(quorum_file_path(main), file)) return id;
+  if (const std::optional<uint64_t> id = read_id(quorum_file_path(main), main, file)) return id;
   if (file != nullptr && platform::owner_if_unreadable(quorum_file_path(main)) &&
       !file->is_in_sticky_directory())
     return unreadable_id;
   for (const Path& place : outer_places(main)) {
-    if (const std::optional<uint64_t> id = read_id(place, file)) return id;
+    if (const std::optional<uint64_t> id = read_id(place, main, file)) return id;
   }
   return std::nullopt;
 }
 
 void write_quorum_file(const Path& main, const File* file, uint64_t database_id) {
-  write_id(quorum_file_path(main), main.with_name(concat(".", main.name(), "-joins")), file, database_id);
+  write_id(quorum_file_path(main), main.with_name(concat(".", main.name(), "-joins")), main, file,
+           database_id);
   if (file != nullptr) write_outer_marks(*file, database_id, true);
 }
 
 bool write_outer_marks(const File& main, uint64_t database_id, bool by_quorum) {
   const auto write = [&](const Path& place) {
-    return !caught([&] { write_id(place, place + "-new", &main, database_id); }, Errc::read_only,
+    return !caught([&] { write_id(place, place + "-new", main.path(), &main, database_id); }, Errc::read_only,
                    Errc::not_found, Errc::no_space, Errc::io);
   };
   const std::vector<Path> places = outer_places(main.path(), by_quorum ? of_quorum : of_any_host);
@@ -128,7 +133,7 @@ bool write_outer_marks(const File& main, uint64_t database_id, bool by_quorum) {
 void remove_outer_marks(const Path& main, const File* file) {
   for (const char* kind : {of_quorum, of_any_host}) {
     for (const Path& place : outer_places(main, kind)) {
-      if (read_id(place, file)) remove_durably(place);
+      if (read_id(place, main, file)) remove_durably(place);
     }
   }
 }

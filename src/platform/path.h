@@ -66,6 +66,8 @@ Path sibling_path(const Path& path, const std::string& suffix);
 
 // Nullopt unless a regular file has that name, and we may look at it.
 std::optional<uint64_t> size_of(const Path& path);
+// Of whatever has that name, if we may look at it.
+std::optional<uint32_t> owner_at(const Path& path);
 // Whether it is another user's, in a directory such as /tmp, where anybody may have made it.
 bool may_be_a_strangers(const Path& path);
 

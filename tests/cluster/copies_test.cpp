@@ -149,7 +149,7 @@ TEST_F(Copies, MissNoPageIfThePrimarysFilesArePutBackBesideItsLandmarks) {
 TEST_F(Copies, MissNoPageThatTheStandbyChangesByConfirmingItsTailMeanwhile) {
   copy_the_rest();
   for (Side* side : {&primary_, &standby_}) (*side)->join_quorum(primary_->database_id());
-  primary_->begin_epoch(2);
+  primary_->begin_epoch(primary_->last().epoch + 1);
   primary_->allow_writes(true);
   Database database = primary_.open();
   const auto put = [&](const char* key, const std::string& value) {
@@ -203,7 +203,7 @@ class CopiesAfterDamage : public Copies {
     return Database::open(standby_.path(), {.timeout = std::chrono::seconds(1), .local_reads = true});
   }
   void give_standby_a_tail_on_a_damaged_page() {
-    standby_->begin_epoch(3);
+    standby_->begin_epoch(standby_->last().epoch + 2);
     standby_->allow_writes(true);
     const auto write = [](Transaction& writes) {
       for (const char* table : {"frail", "rows"})
@@ -238,7 +238,7 @@ TEST_F(CopiesAfterDamage, ShowNoStateThatIsOlderThanTheStandbyHadConfirmed) {
   primary_.start();
   primary_->join_quorum(primary_->database_id());
   const uint64_t copied = primary_->last().number;
-  const Point shown = primary_->begin_epoch(2);
+  const Point shown = primary_->begin_epoch(primary_->last().epoch + 1);
   const auto catch_up = [&] {
     standby_->append(primary_->read_commits(copied, 1 << 20));
     standby_->confirm(shown.number);

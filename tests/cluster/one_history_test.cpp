@@ -125,14 +125,15 @@ TEST_F(OneHistory, AHostThatIsCutOffCannotOustASoundQuorumAndOneThatWasRemovedSt
 
 TEST_F(OneHistory, TheStatusShowsACommitThatIsStoredAndNotKnownToBeConfirmed) {
   init_quorum();
+  const uint64_t epoch = a_.open().role().epoch + 7;
   uint64_t stored = 0;
   {
     RealEngine engine(a_.path(), a_.home());
-    stored = engine.begin_epoch(7).number;
+    stored = engine.begin_epoch(epoch).number;
     await("a sync", [&] { return engine.durable() == stored; });
   }
   a_.expect_command({"status"}, 1, "at commit " + std::to_string(stored - 1));
-  a_.expect_command({"status"}, 1, "stored    epoch 7, commit " + std::to_string(stored));
+  a_.expect_command({"status"}, 1, concat("stored    epoch ", epoch, ", commit ", stored));
 }
 
 TEST_F(OneHistory, APrimaryThatReturnsYieldsToAHostThatMissedItsPromotion) {
@@ -219,6 +220,50 @@ TEST_F(OneHistory, APrimaryThatIsPromotedAgainOutranksTheHostThatHadReplacedIt) 
   b_.start();
   b_.await_status(1, "role      standby");
   EXPECT_EQ(a_.open().role().role, wharf::Role::primary);
+}
+
+TEST_F(OneHistory, EpochsGoOnRisingAfterLeaveAndInit) {
+  a_.expect_command({"init", "--lagging"}, 0, "");
+  a_.expect_command({"promote", "--accept-loss"}, 0, "");
+  const uint64_t before = a_.open().role().epoch;
+  a_.expect_command({"leave"}, 0, "");
+  a_.expect_command({"init", "--lagging"}, 0, "");
+  EXPECT_GT(a_.open().role().epoch, before);
+}
+
+TEST_F(OneHistory, APrimaryThatWasReplacedFoundsNoQuorum) {
+  a_.expect_command({"init", "--lagging", "--key-out", key_}, 0, "");
+  start_all("following");
+  a_.stop();
+  await("a promotion", [&] { return b_.command({"promote", "--accept-loss"}).status == 0; });
+  a_.relay_options.insert(a_.relay_options.end(), {"--etcd", etcd_.emplace().options().endpoints.front()});
+  a_.start();
+  a_.await_status(0, "primary   b");
+}
+
+TEST_F(OneHistory, AnEtcdThatHasNoQuorumOrGivesNoAnswerChangesNoHost) {
+  a_.expect_command({"init", "--lagging", "--key-out", key_}, 0, "");
+  start_all("following");
+  const Words option{"--etcd", etcd_.emplace().options().endpoints.front()};
+  b_.stop();
+  b_.relay_options.insert(b_.relay_options.end(), option.begin(), option.end());
+  b_.start();
+  b_.await_status(0, "following");
+  etcd_->kill();
+  a_.stop();
+  a_.relay_options = option;
+  EXPECT_THAT(a_.run_relay().output, HasSubstr("etcd at"));
+  EXPECT_EQ(error_of_a_write(a_), std::nullopt);
+}
+
+TEST_F(OneHistory, TheMarkOfAnEmptiedFoldersOwnerCountsForOtherUsers) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root can give files away";
+  constexpr uid_t owner = 4321;
+  for (const fs::path& path : {folder_of(a_), fs::path(a_.path())})
+    ASSERT_EQ(chown(path.c_str(), owner, owner), 0);
+  write_outer_marks(platform::File::open(a_.path(), platform::Access::read).value(), 1, true);
+  a_.remove_database();
+  EXPECT_EQ(error_of_a_write(a_), Errc::not_found);
 }
 
 }  // namespace

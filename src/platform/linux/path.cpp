@@ -158,6 +158,12 @@ std::optional<uint64_t> size_of(const Path& path) {
   return status && status->regular ? std::optional(status->size) : std::nullopt;
 }
 
+std::optional<uint32_t> owner_at(const Path& path) {
+  const At at(path);
+  const std::optional<FileStatus> status = status_of(at.directory, at.name);
+  return status ? std::optional(status->owner) : std::nullopt;
+}
+
 bool may_be_a_strangers(const Path& path) {
   const At at(path);
   struct statx around {};

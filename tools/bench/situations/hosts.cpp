@@ -61,7 +61,8 @@ Hosts::Hosts(const Settings& settings) : directory_(settings.directory), folder_
   if (!settings.store.engine.starts_with("wharf")) throw std::runtime_error("only Wharf has standbys");
   for (size_t index = 0; index < addresses_.size(); ++index)
     addresses_[index] = reserve_port(port_holders_[index]);
-  remove_outer_marks(fs::weakly_canonical(database_of(0)).string(), nullptr);  // of a run that was cut short
+  wharf::remove_outer_marks(fs::weakly_canonical(database_of(0)).string(),
+                            nullptr);  // of a run that was cut short
 }
 
 Hosts::~Hosts() {
@@ -73,7 +74,7 @@ Hosts::~Hosts() {
     if (!run_command({"leave", database_of(0)})) throw std::runtime_error(text_of(folder_ / "commands"));
     etcd_.reset();
     for (size_t host = 1; host < count; ++host)
-      remove_outer_marks(fs::weakly_canonical(database_of(host)).string(), nullptr);
+      wharf::remove_outer_marks(fs::weakly_canonical(database_of(host)).string(), nullptr);
     fs::remove_all(folder_);
   } catch (const std::exception& error) {
     std::fprintf(stderr, "The standbys were not cleared away: %s\n", error.what());

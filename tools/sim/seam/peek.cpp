@@ -18,6 +18,10 @@ std::optional<uint64_t> size_of(const Path& path) {
   return inode == nullptr ? std::nullopt : std::optional(inode->file.size());
 }
 
+std::optional<uint32_t> owner_at(const Path& /*path*/) {
+  return std::nullopt;
+}
+
 bool may_be_a_strangers(const Path& /*path*/) {
   return false;
 }
