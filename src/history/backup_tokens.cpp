@@ -46,7 +46,7 @@ std::optional<BackupBase> find_backup_base(const Epoch& epoch, uint64_t database
   const uint64_t step = begin + ((token >> 8) - first_step_of(epoch, database_id) - begin) % step_ring;
   if (reach == 0 || step == 0 || step > step_of(epoch.end)) return std::nullopt;
   const LogPosition earliest{(step - 1) * step_bytes + 1};
-  return BackupBase{earliest, earliest - std::min(bytes_in_reach(reach), number_of(earliest))};
+  return BackupBase{earliest, earliest - std::min(bytes_in_reach(reach), number_of(earliest)), true};
 }
 
 // Should two epochs match, it takes the older, which only makes the increment larger.
@@ -61,7 +61,7 @@ std::optional<BackupBase> find_backup_base(const History& history, uint64_t data
       has_own_positions = false;
     next_first = epoch.first;
     if (const std::optional<BackupBase> found = find_backup_base(epoch, database_id, token))
-      base = {found->taken_at, has_own_positions ? found->changes_from : no_position};
+      base = {found->taken_at, has_own_positions ? found->changes_from : no_position, has_own_positions};
     return false;
   });
   return base;

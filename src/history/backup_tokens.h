@@ -16,6 +16,7 @@ namespace wharf {
 struct BackupBase {
   LogPosition taken_at{};      // no page changed between this and the earlier backup's position
   LogPosition changes_from{};  // that backup has every page in use whose stamp is lower
+  bool is_placed = false;      // in this history. If not, `taken_at` is only a guess
 };
 
 // What the calls below take for the database's id. To an increment that has the feed, a backup that left it out is like one of

@@ -53,6 +53,10 @@ Origin BackupChain::top() const {
   return last_ ? origin_of(*last_) : standby_.value().origin;
 }
 
+Point BackupChain::top_commit() const {
+  return last_ ? info_of(*last_).point : standby_.value().last;
+}
+
 void BackupChain::check_next(const BackupReader& reader) const {
   const BackupHeader& next = reader.header();
   if (next.since == 0) {
@@ -65,10 +69,13 @@ void BackupChain::check_next(const BackupReader& reader) const {
       (last_ && (last_->page_bytes != next.page_bytes || last_->segment_bytes != next.segment_bytes))) {
     fail_order(reader.name(), "is an increment of another database");
   }
-  const CommitNumber last_commit = last_ ? last_->history_end.commit : standby_.value().last_commit;
+  const CommitNumber last_commit = top_commit().number;
   if (was_made_for(next, under, last_commit)) return;
-  // One that was made for an earlier backup may fit too. The digests or the stamps decide about those.
-  if (number_of(next.changes_from) > under.position || ends_before(next, under, last_commit))
+  // One that was made for an earlier backup may fit too. Its history, and its digests or stamps, decide about that.
+  Descent descent(under, top_commit());
+  descent.begin(next);
+  if (number_of(next.changes_from) > under.position ||
+      (next.is_sparse() ? ends_before(next, under, last_commit) : !descent.is_possible()))
     fail_out_of_order(reader, under, last_commit);
   if (next.is_sparse() && !is_in_history_of(reader, under)) {
     fail(Errc::corrupt, reader.name(),
@@ -83,10 +90,15 @@ void BackupChain::append(BackupReader& reader, Meter& meter, const Output& outpu
   needs_mending_ = needs_mending_ || is_sparse;
   for (auto& [number, run] : checksums_) run.were_in_use = std::exchange(run.in_use, 0);
   page_limit_ = first_user_page + 1;
+  std::optional<Descent> from_top;
+  if (reader.header().since != 0 && !is_sparse) from_top.emplace(top(), top_commit()).begin(reader.header());
+  if (from_standby_) from_standby_->begin(reader.header());
   while (reader.next_frame()) {
     const BackupFrame& frame = reader.frame();
     if (frame.kind == BackupFrame::stored) {
       take(reader.pages(), page_bytes, is_sparse, output);
+      if (from_top) from_top->look_at(reader.pages(), page_bytes);
+      if (from_standby_) from_standby_->look_at(reader.pages(), page_bytes);
     } else {
       reached("restore.keeps_pages");
       if (!last_) take_from_standby(reader, output);
@@ -98,6 +110,10 @@ void BackupChain::append(BackupReader& reader, Meter& meter, const Output& outpu
     }
     const uint64_t bytes = uint64_t{frame.count} * page_bytes;
     frame.kind == BackupFrame::stored ? meter.add(bytes) : meter.skip(bytes);
+  }
+  if (from_top && !from_top->is_proved()) {
+    fail_order(reader.name(), "is out of order: its history lacks commit ", top_commit().number,
+               " of the backup before it, as after a failover or a put-back");
   }
   meter.report();
   last_ = reader.header();

@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "ops/backup_format.h"
+#include "ops/descent.h"
 
 namespace wharf::ops {
 
@@ -13,19 +13,22 @@ class BackupChain {
   // A restored database that has not been written since. Increments may build on it, as on a full backup.
   struct Standby {
     Origin origin;
-    CommitNumber last_commit;
+    Point last;
     PageReader* pages;
   };
   // Takes the pages of the resulting database. A later version of a page replaces an earlier one.
   using Output = std::function<void(ByteSpan page)>;
 
-  explicit BackupChain(std::optional<Standby> standby = std::nullopt) : standby_(standby) {}
+  explicit BackupChain(std::optional<Standby> standby = std::nullopt) : standby_(standby) {
+    if (standby) from_standby_.emplace(standby->origin, standby->last);
+  }
 
   // Refuses the backup whose header `reader` has just read, unless it comes next.
   void check_next(const BackupReader& reader) const;
   // Reads that backup to its end, and refuses it unless the chain has every page that it leaves out.
   void append(BackupReader& reader, Meter& meter, const Output& output);
 
+  bool lacks_standbys_commits() const { return from_standby_ && !from_standby_->is_proved(); }
   // The header of the last backup that was appended.
   const std::optional<BackupHeader>& last() const { return last_; }
   // Visits, in order, the pages that were output but that the last backup does not have: they are free.
@@ -48,13 +51,16 @@ class BackupChain {
     uint64_t from_increment;
   };
 
-  Origin top() const;  // what the next backup goes on
+  // What the next backup goes on.
+  Origin top() const;
+  Point top_commit() const;
   bool has_bit(uint64_t Checksums::*set, PageId id) const;
   void take(ByteSpan pages, uint32_t page_bytes, bool is_sparse, const Output& output);
   void take_from_standby(const BackupReader& reader, const Output& output);
   bool has_pages(const BackupHeader& header, const BackupFrame& frame) const;
 
   std::optional<Standby> standby_;
+  std::optional<Descent> from_standby_;
   std::optional<BackupHeader> last_;
   PageId page_limit_ = 0;
   bool needs_mending_ = false;

@@ -32,7 +32,7 @@ Origin origin_of(const BackupHeader& header) {
 
 // Only a token names one backup. Release 0.6 gave the same plain number to all that were allowed to go past damage.
 bool was_made_for(const BackupHeader& increment, const Origin& base, CommitNumber last_commit) {
-  return increment.since == base.next_since && is_token(increment.next_since) &&
+  return increment.since != 0 && increment.since == base.next_since && is_token(increment.next_since) &&
          (is_token(increment.since) || increment.history_end.commit >= last_commit);
 }
 

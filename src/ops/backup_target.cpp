@@ -62,7 +62,7 @@ bool has_chain_to(uint64_t since, std::vector<Neighbour> others,
 
 }  // namespace
 
-// An increment knows only its base, and not which backups lead there. So any that starts earlier is taken for one of them.
+// An increment knows only its base, and not which backups lead there. So any that may start earlier is taken for one of them.
 bool BackupTarget::may_build_on(const File& file) const {
   if (file.status().size == 0 && !file.locked_by_another(0, INT64_MAX)) return false;
   BackupHeader old{};
@@ -71,9 +71,8 @@ bool BackupTarget::may_build_on(const File& file) const {
     fail(Errc::invalid_argument, path_,
          "exists and is not a backup, so it was left untouched; back up to another name");
   }
-  if (old.version == 1) complete_old_header(old);
   return since_ != 0 && old.database_id == database_id_ && old.since != since_ &&
-         (old.since == 0 || old.changes_from < base_position_);
+         (old.since == 0 || old.next_since == since_ || !is_after_base_(old.since));
 }
 
 void BackupTarget::fail_builds_on() const {

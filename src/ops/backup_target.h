@@ -8,9 +8,13 @@ namespace wharf::ops {
 
 class BackupTarget {
  public:
-  // An increment's base gave out `since`, and was taken at `base_position`.
-  BackupTarget(platform::Path path, uint64_t database_id, uint64_t since, LogPosition base_position)
-      : path_(std::move(path)), database_id_(database_id), since_(since), base_position_(base_position) {}
+  // An increment's base gave out `since`. `is_after_base` says whether the backup that gave out another is known to be no older.
+  BackupTarget(platform::Path path, uint64_t database_id, uint64_t since,
+               std::function<bool(uint64_t)> is_after_base)
+      : path_(std::move(path)),
+        database_id_(database_id),
+        since_(since),
+        is_after_base_(std::move(is_after_base)) {}
 
   const platform::Path& path() const { return path_; }
   // Refuses what the headers already show, before hours of work.
@@ -25,7 +29,7 @@ class BackupTarget {
   platform::Path path_;
   uint64_t database_id_;
   uint64_t since_;
-  LogPosition base_position_;
+  std::function<bool(uint64_t)> is_after_base_;
 };
 
 }  // namespace wharf::ops

@@ -10,6 +10,7 @@
 #include "ops/raw_pages.h"
 #include "ops/restore_target.h"
 #include "platform/output.h"
+#include "tree/root_record.h"
 
 namespace wharf {
 namespace ops {
@@ -55,16 +56,16 @@ bool is_standby_of(const File& file, const BackupHeader& backup) {
 }
 
 // Why the file must not be replaced by that backup unasked, or null. A copy that is put back uses its
-// positions again, so a lower one does not show that the backup has the target's commits.
-const char* objection_to_replacing(const File& file, const BackupHeader& backup) {
+// positions again, so a lower one does not show that the backup has the target's commits. `passed_standby` is the id of a
+// standby whose commits the backups do have.
+const char* objection_to_replacing(const File& file, const BackupHeader& backup, uint64_t passed_standby) {
   if (file.status().size == 0) return nullptr;
   const std::optional<Target> target = read_target(file);
   if (!target) return "is damaged, or is not a Wharf database";
-  if (target->is_standby_of(backup)) {
-    const bool is_newer = ends_before(backup, *target->origin, target->last_commit) &&
-                          !was_made_for(backup, *target->origin, target->last_commit);
-    return is_newer ? "holds newer data than the backup" : nullptr;
-  }
+  if (target->is_standby_of(backup))
+    return target->database_id == passed_standby
+               ? nullptr
+               : "holds newer data than the backup, or commits that it lacks";
   if (target->database_id != backup.database_id) return "is another database than the backup's";
   if (target->horizon > LogPosition{backup.position}) return "holds newer data than the backup";
   const bool is_blank = !target->ever_used && target->horizon == no_position;
@@ -76,8 +77,9 @@ class Restore {
   // `sources` are the backups, unless they come in a stream.
   Restore(const std::filesystem::path& target, const RestoreOptions& options,
           std::vector<const File*> sources = {})
-      : target_(target, options, std::move(sources),
-                [this](const File& file) { return objection_to_replacing(file, last_); }) {
+      : target_(target, options, std::move(sources), [this](const File& file) {
+          return objection_to_replacing(file, last_, chain_.lacks_standbys_commits() ? 0 : standby_id_);
+        }) {
     if (target_.old()) chain_ = BackupChain(target_as_standby(*target_.old()));
   }
 
@@ -102,7 +104,10 @@ class Restore {
     const std::optional<Target> target = read_target(old);
     if (!target || !target->is_standby()) return std::nullopt;
     standby_ = RawPages::open(old);
-    return BackupChain::Standby{target->origin.value(), target->last_commit, &standby_->reader()};
+    standby_id_ = target->database_id;
+    Point last{0, target->last_commit};
+    caught([&] { last.epoch = tree::read_root_record(standby_->reader()).epoch_tag; }, Errc::corrupt);
+    return BackupChain::Standby{target->origin.value(), last, &standby_->reader()};
   }
 
   void apply(BackupReader& reader) {
@@ -121,6 +126,7 @@ class Restore {
 
   RestoreTarget target_;
   std::unique_ptr<RawPages> standby_;
+  uint64_t standby_id_ = 0;
   BackupChain chain_;
   BackupHeader last_{};
   BackupInfo info_;

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/hooks.h"
+#include "base/page_image.h"
+#include "base/plain_reader.h"
 #include "tree/catalog_rows.h"
 #include "tree/leaks.h"
 #include "tree/space.h"
@@ -23,6 +25,13 @@ Epoch epoch_at(PageReader& pages, const Cursor& cursor) {
                     .end = fields.take<LogPosition>()};
   fields.require(epoch.first <= epoch.last && epoch.begin <= epoch.end);
   return epoch;
+}
+
+std::optional<Epoch> epoch_with(PageReader& pages, PageId root, CommitNumber commit) {
+  Cursor cursor(pages, root);
+  if (!cursor.seek_before(catalog_rows::key_of(commit) + '\0')) return std::nullopt;
+  const Epoch epoch = epoch_at(pages, cursor);
+  return commit <= epoch.last ? std::optional(epoch) : std::nullopt;
 }
 
 void forget_oldest_epochs(PageEditor& pages, uint64_t count) {
@@ -53,11 +62,7 @@ void set_newest_epoch(PageEditor& pages, const Epoch& epoch) {
 
 std::optional<Epoch> find_ended_epoch(PageReader& pages, CommitNumber commit) {
   const PageId root = read_root_record(pages).epochs_root;
-  if (root == 0) return std::nullopt;
-  Cursor cursor(pages, root);
-  if (!cursor.seek_before(catalog_rows::key_of(commit) + '\0')) return std::nullopt;
-  const Epoch epoch = epoch_at(pages, cursor);
-  return commit <= epoch.last ? std::optional(epoch) : std::nullopt;
+  return root == 0 ? std::nullopt : epoch_with(pages, root, commit);
 }
 
 std::optional<Epoch> search_ended_epochs(PageReader& pages,
@@ -69,6 +74,19 @@ std::optional<Epoch> search_ended_epochs(PageReader& pages,
     if (const Epoch epoch = epoch_at(pages, cursor); is_wanted(epoch)) return epoch;
   }
   return std::nullopt;
+}
+
+bool lists_ended_commit(ByteSpan page, uint64_t tag, CommitNumber commit) {
+  if (std::string_view(page.data(), page.size()).find(pack(tag)) == std::string_view::npos) return false;
+  const PageId leaf = header_of(page).id;
+  const auto build = [&](PageId id, MutableBytes into) {
+    if (id != leaf) throw Error(Errc::corrupt, "it is no leaf");
+    std::ranges::copy(page, into.begin());
+  };
+  PlainReader pages(page.size(), "", build, [](PageId /*first*/, uint32_t /*count*/) {});
+  std::optional<Epoch> epoch;
+  caught([&] { epoch = epoch_with(pages, leaf, commit); }, Errc::corrupt);
+  return epoch && epoch->tag == tag;
 }
 
 void add_ended_epoch(PageEditor& pages, const Epoch& epoch) {

@@ -28,6 +28,9 @@ std::optional<Epoch> find_ended_epoch(PageReader& pages, CommitNumber commit);
 std::optional<Epoch> search_ended_epochs(PageReader& pages,
                                          const std::function<bool(const Epoch&)>& is_wanted);
 
+// Whether a page, which may be of any kind, is a leaf with the row of that commit's epoch.
+bool lists_ended_commit(ByteSpan page, uint64_t tag, CommitNumber commit);
+
 // If there are then too many, it forgets the oldest.
 void add_ended_epoch(PageEditor& pages, const Epoch& epoch);
 // Forgets enough of the oldest that the next can be added without a new page.

@@ -206,5 +206,17 @@ TEST_F(Copies, AnArchiverDoesNotLeaveItsWorkToAnIdleCopys) {
   expect_restores("latest", last);
 }
 
+TEST_F(Copies, ABackupOfAnUndoneHistoryDoesNotReplaceWhatWasRestored) {
+  write();
+  copy("live", "old");
+  write(30);
+  backup(database(), directory_.file("undone.bak"));
+  copy("old", "live");
+  const State last = write();
+  take_base();
+  expect_restores("latest", last);
+  expect_command({"restore", restored_, directory_.file("undone.bak")}, 2, "ask to replace");
+}
+
 }  // namespace
 }  // namespace wharf::archive::test

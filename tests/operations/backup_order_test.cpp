@@ -124,6 +124,50 @@ TEST_F(BackupOrder, AnIncrementOnAnotherHostsBackupFromBeforeTheClusterHasEveryC
   EXPECT_EQ(day_in("restored"), "new");
 }
 
+TEST_F(BackupOrder, ABackupOfAnUndoneHistoryFollowsNoLaterOne) {
+  set_day("db", "monday");
+  const uint64_t since = back_up("db", "monday", {.allow_damage = true}).next_since;  // asks for every page
+  fs::copy_file(file("db"), file("copy"));
+  for (int session = 0; session < 40; ++session) set_day("db", concat("undone ", session));
+  back_up("db", "undone full");
+  back_up("db", "undone increment", {.since = since});
+  fs::rename(file("copy"), file("db"));
+  set_day("db", "tuesday");
+  back_up("db", "tuesday", {.since = since});
+  restore({file("monday"), file("tuesday")}, file("spare"));
+
+  const auto is_refused = FailsWith(Errc::invalid_argument);
+  const std::vector<fs::path> misordered{file("monday"), file("tuesday"), file("undone increment")};
+  EXPECT_THAT([&] { verify_backups(misordered); }, is_refused);
+  EXPECT_THAT([&] { restore(misordered, file("new")); }, is_refused);
+  for (const char* name : {"undone full", "undone increment"})
+    EXPECT_THAT([&] { restore({file(name)}, file("spare")); }, is_refused) << name;
+  EXPECT_EQ(day_in("spare"), "tuesday");
+
+  for (const uint64_t base : {since, uint64_t{0}}) {
+    set_day("db", std::to_string(base));
+    back_up("db", "later", {.since = base});
+    restore({file("later")}, file("spare"));
+    EXPECT_EQ(day_in("spare"), std::to_string(base));
+  }
+}
+
+TEST_F(BackupOrder, AnotherHostsIncrementReplacesNoLinkOfItsChain) {
+  set_day("a", "sunday");
+  fs::copy_file(file("a"), file("b"));
+  for (int session = 0; session < 40; ++session) set_day("a", std::to_string(session));
+  uint64_t since = 0;
+  for (const char* day : {"monday", "tuesday", "wednesday"}) {
+    set_day("a", day);
+    since = back_up("a", day, {.since = since}).next_since;
+  }
+  Database b = open("b");
+  replica::Replica relay(pager_of(b));
+  relay.begin_epoch(1, replica::Confirming::alone);
+  EXPECT_THAT([&] { backup(b, file("tuesday"), {.since = since}); },
+              FailsWith(Errc::invalid_argument, "builds on"));
+}
+
 TEST_F(BackupOrder, ABaseThatWasCutShortGivesNoTokenForAnIncrement) {
   put_rows(open("db"), "t", numbered_rows(50, 100));
   back_up("db", "full");
