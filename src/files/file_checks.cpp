@@ -64,7 +64,7 @@ uint64_t FileChecks::digest_of_rights(const FileSet::Statuses& statuses) const {
 void FileChecks::check_rights(const FileSet::Statuses& statuses) {
   const uint64_t rights = digest_of_rights(statuses);
   if (rights == rights_seen_.get()) return;
-  files_.side().require_private();
+  files_.side().require_fit_for_rows();
   if (digest_of_rights(files_.check_names()) == rights) rights_seen_.set(rights);
 }
 

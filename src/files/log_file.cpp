@@ -205,12 +205,15 @@ void refuse_more_private_log(const File& log, const File& main) {
        " | setfacl --set-file=- ", to, ")");
 }
 
-// A log may have to be more private than its main file: the file system has no access lists, or a container cannot name
-// the owner. The log's label then names the one file that it may be recovered into. The holder of a copy could write
-// anything in the copy's mark, and a careless chmod anything in the log's mode.
+// A log may be more private than its main file: the file system has no access lists, a container cannot name the owner, or
+// the main file gets a chmod while nobody has it open. The log's label names the one file that it may then be recovered into.
+// The holder of a copy could write anything in the copy's mark, and a careless chmod anything in the log's mode.
+// With no time of birth, a later file could have the same birthmark, so there only a log that needs the label has it.
 void pass_rights_on(const File& log, const File& main) {
   log.copy_rights(main);
-  const uint64_t label = log.is_open_to_users_of(main, Access::read) ? 0 : main.provenance().birthmark;
+  const platform::Provenance origin = main.provenance();
+  const uint64_t label =
+      origin.born == 0 && log.is_open_to_users_of(main, Access::read) ? 0 : origin.birthmark;
   if (label != log.label()) log.set_label(label);
 }
 

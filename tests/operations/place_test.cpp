@@ -265,6 +265,8 @@ TEST_F(Privacy, NoCommitEntersTheLogOfAGuestWhoHasBeenShutOut) {
 
 TEST_F(Privacy, TheStickyBitLetsNoLogIntoAMoreOpenFile) {
   crash_after(path_, {}, [&](Database& database) { store_secret(database); });
+  fs::rename(path_, file("original"));
+  fs::copy_file(file("original"), path_);
   allow(0644);
   ASSERT_EQ(chmod((path_ + "-commits").c_str(), S_ISVTX | 0600), 0);
   EXPECT_THAT([&] { open(path_); }, FailsWith(Errc::read_only, "closed to some"));

@@ -92,6 +92,10 @@ class Planted : public testing::Test {
     overwrite(memory_path(path_), offsetof(SessionHeader, log_file_identity),
               std::string(bytes_of(identity).data(), sizeof identity));
   }
+  void replace_with_copy() const {
+    fs::rename(path_, dir_.file("hers"));
+    fs::copy_file(dir_.file("hers"), path_);
+  }
   void expect_not_joined() const {
     EXPECT_THAT([&] { Database::open(path_, {.timeout = std::chrono::milliseconds(20)}); },
                 FailsWith(Errc::busy, "side files"));
@@ -135,12 +139,78 @@ TEST_F(Planted, AListThatCannotBeReadLeavesTheLogToItsOwner) {
   });
 }
 
-TEST_F(Planted, ALogWithASecondLinkIsStillNarrowed) {
+TEST_F(Planted, ALogWithASecondLinkIsStillNarrowedAndWidened) {
   const Database database = open();
   fs::create_hard_link(log_, dir_.file("second"));
+  for (const mode_t mode : {0600, 0660}) {
+    give(path_, alice, team, mode);
+    commit(database);
+    EXPECT_EQ(fs::status(log_).permissions(), fs::perms{mode});
+  }
+}
+
+TEST_F(Planted, ADoorWithASecondLinkIsReplaced) {
+  give(path_, alice, team, 0660);
+  const auto alices = holder(alice);
+  fs::create_hard_link(dir_.file(".db-door"), dir_.file("second"));
+  as(bob, [&] { commit(open()); });
+}
+
+TEST_F(Planted, AMainFileThatAloneWasMadeMoreOpenStillTakesItsOwnLog) {
+  if (setxattr(path_.c_str(), "user.test", "", 0, 0) != 0) GTEST_SKIP() << "there are no attributes here";
   give(path_, alice, team, 0600);
-  commit(database);
-  EXPECT_EQ(fs::status(log_).permissions() & fs::perms{0077}, fs::perms::none);
+  holder(alice)->kill();
+  give(path_, alice, team, 0640);
+  as(alice, [&] { commit(open()); });
+}
+
+// Alice's service has the database open and is paused. She joins it from a namespace in which all groups look alike.
+class PlantedInASandbox : public Planted {
+ protected:
+  void SetUp() override {
+    Planted::SetUp();
+    if (IsSkipped()) return;
+    if (!Child([] { _exit(try_enter() ? 0 : 1); }).succeeds())
+      GTEST_SKIP() << "user namespaces are not permitted here";
+    give(path_, alice, team, 0660);
+  }
+
+  static bool try_enter() {
+    become(alice);
+    const auto set = [](const char* file, const std::string& text) {
+      return (std::ofstream(concat("/proc/self/", file)) << text << std::flush).good();
+    };
+    const std::string own = concat(alice, " ", alice, " 1");
+    return prctl(PR_SET_DUMPABLE, 1) == 0 && unshare(CLONE_NEWUSER) == 0 && set("uid_map", own) &&
+           set("setgroups", "deny") && set("gid_map", own);
+  }
+  bool bob_reads_log_after(const std::function<void()>& outside,
+                           const std::function<void(const Database&)>& inside) const {
+    const auto service = holder(alice);
+    Child sandbox([&] {
+      ASSERT_TRUE(try_enter());
+      const Database database = open();
+      raise(SIGSTOP);
+      inside(database);
+    });
+    EXPECT_TRUE(sandbox.stops());
+    kill(service->id(), SIGSTOP);
+    EXPECT_TRUE(service->stops());
+    outside();
+    sandbox.resume();
+    EXPECT_TRUE(sandbox.succeeds());
+    return Child([&] { become(bob), _exit(access(log_.c_str(), R_OK)); }).succeeds();
+  }
+};
+
+TEST_F(PlantedInASandbox, ACommitAfterAChangeOfGroupIsClosedToTheOldGroup) {
+  EXPECT_FALSE(bob_reads_log_after([&] { give(path_, alice, eve, 0660); }, commit));
+}
+
+TEST_F(PlantedInASandbox, AReaderLeavesTheLogsListAlone) {
+  give(path_, alice, alice, 0600);
+  if (!list_too(path_, 0, {ACL_USER, 6, bob})) GTEST_SKIP() << "there are no access lists here";
+  EXPECT_TRUE(bob_reads_log_after([] {}, [](const Database&) {}));
 }
 
 TEST_F(Planted, AReaderOfALoneMountNoticesThatTheFileWasReplaced) {
@@ -231,6 +301,7 @@ TEST_F(PlantedOldCopy, AReaderDoesNotServeTheLog) {
 TEST_F(Planted, ALogThatTheMainFilesOwnerCannotReadIsNotRecoveredFromThoughItHasTheTag) {
   give(dir_.path(), 0, 0, 0777);
   holder(alice)->kill();
+  replace_with_copy();
   give(path_, bob, team, 0666);
   give(log_, alice, team, 0600);
   const auto refused = FailsWith(Errc::read_only, "another copy");
@@ -249,8 +320,7 @@ TEST_F(Planted, TheSessionOfAPrivateLogIsNotJoinedThroughACopy) {
   give(dir_.path(), 0, 0, 0777);
   give(path_, alice, team, 0600);
   const auto alices = holder(alice);
-  fs::rename(path_, dir_.file("hers"));
-  fs::copy_file(dir_.file("hers"), path_);
+  replace_with_copy();
   give(path_, bob, bob, 0600);
   EXPECT_THAT([&] { open(); }, FailsWith(Errc::read_only, "another copy"));
   EXPECT_EQ(owner_of(log_), alice);
@@ -258,6 +328,8 @@ TEST_F(Planted, TheSessionOfAPrivateLogIsNotJoinedThroughACopy) {
 
 TEST_F(Planted, TheOwnersOwnMoreOpenCopyDoesNotGetHerPrivateLog) {
   holder(alice)->kill();
+  replace_with_copy();
+  give(path_, alice, team, 0644);
   give(log_, alice, team, 0600);
   EXPECT_THAT([&] { open(); }, FailsWith(Errc::read_only, "chmod --reference=db db-commits"));
   expect_refused_to_alice("another copy");

@@ -126,6 +126,10 @@ void drop_entry(AccessList& list, Who who) {
   }
 }
 
+bool names_unmapped(const AccessList& list) {
+  return list.contains({ACL_USER, no_id}) || list.contains({ACL_GROUP, no_id});
+}
+
 void drop_unmapped(AccessList& list) {
   drop_entry(list, {ACL_USER, no_id});
   drop_entry(list, {ACL_GROUP, no_id});
@@ -269,7 +273,7 @@ bool try_chown_in_child(int file, uint32_t uid, uint32_t gid) {
 }
 
 // The owner comes last, since root may lack the right to change the list of another's file.
-void take_rights(int model, const Rights& wanted, int file, uint32_t umask, Chown under_a_filter) {
+void take_rights(const Rights& wanted, int file, uint32_t umask, Chown under_a_filter) {
   const auto list_of = [&](const Rights& copy) {
     AccessList list = list_for(wanted, copy);
     for (auto& [who, rights] : list) {
@@ -278,16 +282,10 @@ void take_rights(int model, const Rights& wanted, int file, uint32_t umask, Chow
     return list;
   };
   Rights own = rights_of(file);
-  // Under another name it may serve something else. So it is only ever narrowed, and only if the model's owner owns it.
-  if (own.links > 1) {
-    if (own.uid != wanted.uid || rights_beyond(least_rights_of(model), own) == 0) return;
-    Rights narrowed = own;
-    narrow(narrowed, wanted);
-    return set_list(file, own, narrowed.list);
-  }
-  // Someone who could tell the groups apart has been here.
-  if (wanted.gid == no_id && own.gid == overflow_id && own.list == least_rights_of(model).list) return;
-  const bool other_owner = own.uid != wanted.uid && wanted.uid != no_id;
+  // Under another name it may be somebody else's file, which root must not give away.
+  const bool is_linked = own.links > 1;
+  if (is_linked && own.uid != wanted.uid && own.uid != geteuid()) return;
+  const bool other_owner = !is_linked && own.uid != wanted.uid && wanted.uid != no_id;
   const auto try_chown = [&](uint32_t uid, uint32_t gid) {
     const bool is_root = geteuid() == 0;
     const bool is_worth_it = under_a_filter == Chown::if_root_must
@@ -305,6 +303,24 @@ void take_rights(int model, const Rights& wanted, int file, uint32_t umask, Chow
   if (other_owner && try_chown(wanted.uid, no_id)) set_list(file, own, list_of(own));
 }
 
+// Only a change of rights or names, and no write, leaves a file's two times apart.
+bool may_have_new_rights(int model, int file) {
+  struct stat theirs {};
+  struct stat own {};
+  if (fstat(model, &theirs) != 0 || fstat(file, &own) != 0) return true;
+  const auto at = [](const timespec& time) { return std::pair(time.tv_sec, time.tv_nsec); };
+  return at(theirs.st_ctim) != at(theirs.st_mtim) && at(theirs.st_ctim) > at(own.st_ctim);
+}
+
+// Unmapped ids all look alike. If the file has them where the model does, someone who could tell them apart put them there.
+bool seems_to_have_rights_of(int model, int file) {
+  Rights theirs = least_rights_of(model);
+  const Rights own = rights_of(file);
+  if (theirs.gid != overflow_id && !names_unmapped(theirs.list)) return false;
+  if (own.gid != overflow_id && !group_is_mapped(model, theirs)) theirs.gid = no_id;
+  return own.list == list_for(theirs, own) && !may_have_new_rights(model, file);
+}
+
 // Whether the model's list lets that user write it in no group that they might be in.
 bool shuts_out(const Rights& model, uint32_t uid) {
   if (uid == 0 || uid == geteuid()) return false;
@@ -317,11 +333,12 @@ bool shuts_out(const Rights& model, uint32_t uid) {
 }  // namespace
 
 void copy_rights(int model, int file) {
-  take_rights(model, certain_rights_of(model), file, 0, Chown::if_root_must);
+  if (!seems_to_have_rights_of(model, file))
+    take_rights(certain_rights_of(model), file, 0, Chown::if_root_must);
 }
 
 void copy_rights_to_successor(int model, int file) {
-  take_rights(model, certain_rights_of(model), file, 0, Chown::if_permitted);
+  take_rights(certain_rights_of(model), file, 0, Chown::if_permitted);
 }
 
 void copy_rights_to_output(std::span<const int> sources, std::span<const int> directories, int file,
@@ -335,8 +352,7 @@ void copy_rights_to_output(std::span<const int> sources, std::span<const int> di
   for (const int directory : directories) narrow(wanted, certain_rights_of(directory));
   if (replaced) narrow(wanted, certain_rights_of(*replaced));
   if (owner == GivenTo::caller) wanted.uid = rights_of(file).uid;
-  take_rights(sources.back(), wanted, file, current_umask(),
-              geteuid() == 0 ? Chown::if_permitted : Chown::if_root_must);
+  take_rights(wanted, file, current_umask(), geteuid() == 0 ? Chown::if_permitted : Chown::if_root_must);
 }
 
 // A link has no test like owner_is_mapped's, so it goes by the directory.
@@ -345,6 +361,10 @@ bool may_be_unmapped(uint32_t owner, int directory) {
   Description probe;
   return rights_of(directory).uid != overflow_id ||
          !probe.open([&] { return openat(directory, ".", O_RDONLY | O_NOATIME | O_CLOEXEC); });
+}
+
+void File::copy_certain_rights(const File& model) const {
+  take_rights(certain_rights_of(model.checked_descriptor()), checked_descriptor(), 0, Chown::if_root_must);
 }
 
 bool File::has_other_readers_than(const File& model) const {
