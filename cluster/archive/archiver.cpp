@@ -40,7 +40,7 @@ Archiver::Archiver(ArchiverOptions options)
                          options_.store.interrupted})),
       streamer_(pager_, *store_, std::chrono::nanoseconds(options_.interval).count()),
       status_file_(pager_.files().main()),
-      status_{.place = store_->place()} {
+      status_{.place = store_->full_name()} {
   for (const Status& earlier : read_statuses(pager_.files().main().path())) {
     if (earlier.place == status_.place) status_ = earlier;
   }
@@ -53,7 +53,11 @@ void Archiver::check_place() {
 
 void Archiver::run() {
   options_.log(concat("archiving ", pager_.path(), " to ", store_->place()));
-  attempt(reporting, [&] { status_file_.write(status_); });
+  attempt(reporting, [&] {
+    status_file_.write(status_);
+    // Releases before 0.7 left a bucket's server out of its status.
+    if (status_.place != store_->place()) remove_statuses(pager_.files().main().path(), store_->place());
+  });
   std::jthread tender(std::bind_front(&Archiver::tend, this));
   for (Clock::time_point due; !options_.store.interrupted();
        std::this_thread::sleep_until(std::min(due, Clock::now() + nap))) {
@@ -110,6 +114,8 @@ void Archiver::stream(bool insists) {
     head_ = streamer_.head();
     is_in_charge_ = has_succeeded && !streamer_.is_leaving_it_to_another();
     is_out_of_room_ = lack_of_room && streamer_.is_admitted();
+    if (has_succeeded && !is_in_charge_)
+      failures_[basing] = failures_[pruning] = "";  // they are another's jobs now
     moves_ += news.has_moved ? 1 : 0;
     if (news.has_moved) footing_ = {head_.base_time};
     footing_.log_bytes += news.bytes;

@@ -126,8 +126,10 @@ class Folder final : public Store {
     const std::optional<File> file = file_of(name);
     if (!file) return std::nullopt;
     std::string bytes(std::min<uint64_t>(file->status().size, object_bytes_max), '\0');
-    bytes.resize(file->read(0, bytes));
-    return bytes;
+    const auto read = [&] { bytes.resize(file->read(0, bytes)); };
+    if (!caught(read, Errc::io) || !caught(read, Errc::io)) return bytes;
+    ++failed_reads_;
+    return "";
   }
 
   void remove(const std::vector<std::string>& names) override {

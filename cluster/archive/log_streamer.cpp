@@ -8,6 +8,9 @@ namespace {
 
 using replica::Holds;
 
+// A clock that falls further had jumped ahead, and never showed the times between.
+constexpr RecordTime fall_max = 24 * 60 * 60 * 1000;
+
 // Only the head says for how long its commit stayed the last, and another history is about to replace it.
 uint64_t keep_reach(Catalog& catalog, const Head& head) {
   for (LogObject* log : catalog.logs_with(head.last.number)) {
@@ -64,9 +67,13 @@ bool follows_another_clock(const Pager& pager) {
 // The head is read first, so that a standby has caught up with it before it asks whether it has that commit.
 void LogStreamer::run_round(RecordTime base_time, bool insists) {
   // A head does not show that the rest is there: this archiver may have written it just after the place was emptied.
-  if (!admitted_ || !store_.get(admitted_->text())) {
+  const auto has_name = [&] {
+    return !caught([&] { get_object(store_, admitted_.value().text()); }, Errc::corrupt);
+  };
+  if (!admitted_ || !has_name()) {
     admitted_.reset();
     admitted_ = admit(store_, pager_);
+    if (!has_name()) put_object(store_, admitted_->text(), {});
     if (has_end_) doubt_base();
   }
   const std::optional<Head> stored = read_head(store_);
@@ -83,6 +90,9 @@ void LogStreamer::run_round(RecordTime base_time, bool insists) {
     awaited_ = {tap_.confirmed().commit, record_time_now()};
   const bool is_standby = follows_another_clock(pager_),
              has_all = head_.last.number >= tap_.confirmed().commit;
+  if (const RecordTime now = record_time_now();
+      !is_standby && Range{now, now + fall_max}.has(head_.reach.time))
+    fallen_from_ = std::max(fallen_from_, head_.reach.time);
   // While nothing is committed, a standby may know too little of the primary's clock to keep the reach up.
   if (!is_standby && has_all && reach.time > head_.reach.time + Head::idle_gap_max) leaves_until_ = 0;
   caught_up_at_ = is_standby && has_all ? reach.time : 0;
@@ -132,6 +142,7 @@ void LogStreamer::heed(const std::optional<Head>& stored) {
 }
 
 void LogStreamer::go_on_from(const Head& stored) {
+  if (!head_.last.is_same_commit(stored.last)) fallen_from_ = 0;
   head_ = {head_.serial, head_.writer, stored.last, stored.reach, stored.base_time};
   writers_clock_ = {id_of(stored.last), std::max(stored.last.time, stored.reach.time), platform::now()};
   news_.has_moved = true;
@@ -198,8 +209,14 @@ bool LogStreamer::was_set_aside(const Moment& commit, RecordTime until) const {
 void LogStreamer::write_commits(Reach reach) {
   for (;;) {
     writer_.begin(head_.last);
-    RecordTime back_at = 0;
+    RecordTime back_at = 0;  // if the object's last commit answers only from then on
     tap_.for_each_after(head_.last, [&](const Moment& commit, std::span<const ForeignEntry> entries) {
+      if (back_at != 0) return false;
+      if (writer_.empty() && commit.time < fallen_from_) {
+        Moment late = commit;  // so that the times which came twice have both readings
+        back_at = std::exchange(late.time, fallen_from_);
+        return writer_.try_add(late, entries);
+      }
       if (!writer_.empty() && was_set_aside(writer_.last(), commit.time)) back_at = commit.time;
       return back_at == 0 && writer_.try_add(commit, entries);
     });
@@ -211,7 +228,8 @@ void LogStreamer::write_commits(Reach reach) {
     news_.bytes +=
         writer_.put(store_, ++head_.serial, its_reach, pager_.log().region()->checkpoint.features.load());
     head_.last = writer_.last();
-    head_.last.time = std::max(head_.last.time, back_at);
+    if (back_at != 0) head_.last.time = back_at;
+    fallen_from_ = 0;
     head_.reach = {};
   }
 }

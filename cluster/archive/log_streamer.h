@@ -67,6 +67,7 @@ class LogStreamer {
   std::vector<Sequel> sequels_;  // to the commit from which it went on
   platform::Nanos round_began_ = 0;
   RecordTime caught_up_at_ = 0;
+  RecordTime fallen_from_ = 0;  // the last commit's reach before the clock was set back
   // The clock that dated that commit had reached `time` when this host's steady clock showed `seen`.
   struct ClockReading {
     CommitId commit;

@@ -96,10 +96,15 @@ uint64_t put_object(Store& store, const std::string& name, ByteSpan body) {
 }
 
 std::string get_object(Store& store, const std::string& name) {
-  const std::optional<std::string> object = store.get(name);
+  std::optional<std::string> object = store.get(name);
+  const auto is_whole = [&] {
+    return object->size() >= sizeof(ObjectHeader) && is_sealed(*object, checksum(name));
+  };
+  if (object && !is_whole())
+    object = store.get(name);  // an answer with no stated length may have been cut short
   if (!object) fail(Errc::corrupt, store.place_of(name), "is missing");
-  if (object->size() < sizeof(ObjectHeader) || !is_sealed(*object, checksum(name)))
-    fail_damaged(store, name, "it fails its checksum");
+  if (object->empty()) fail_damaged(store, name, "it is empty, or its disk cannot read it");
+  if (!is_whole()) fail_damaged(store, name, "it fails its checksum");
   const auto header = load<ObjectHeader>(object->data());
   if (header.magic != object_magic) fail_damaged(store, name, "it is no object of an archive");
   if (header.version != object_version) fail_too_new(store, name);

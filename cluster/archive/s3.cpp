@@ -1,7 +1,9 @@
 // An archive in an S3 bucket. No object is large enough to need an upload in parts.
 #include <curl/curl.h>
 #include <fmt/format.h>
+#include <linux/sockios.h>
 #include <openssl/sha.h>
+#include <sys/ioctl.h>
 
 #include <algorithm>
 #include <mutex>
@@ -17,6 +19,9 @@ namespace {
 using platform::Nanos;
 
 constexpr long stall_seconds = 10;
+constexpr curl_off_t bytes_per_second_min = 100;
+constexpr curl_off_t small_upload_bytes = 16
+                                          << 10;  // a larger one that moves is not ended by an interruption
 constexpr Nanos first_retry_gap = 25 * platform::millisecond;
 constexpr Nanos retry_gap_max = 2 * platform::second;
 constexpr Nanos grace_after_interruption =
@@ -27,6 +32,10 @@ constexpr size_t quoted_bytes_max = 200;
 constexpr std::array passing_codes{"ExpiredToken",         "IncompleteBody",           "OperationAborted",
                                    "RequestTimeout",       "RequestTimeTooSkewed",     "TemporaryRedirect",
                                    "TokenRefreshRequired", "XAmzContentSHA256Mismatch"};
+
+// A file of credentials may be read while it is renewed a line at a time.
+constexpr std::array credentials_codes{"InvalidAccessKeyId", "InvalidToken", "SignatureDoesNotMatch"};
+constexpr uint64_t attempts_with_bad_credentials = 6;
 
 struct Request {
   const char* method;
@@ -76,12 +85,14 @@ class Connection {
     headers_.reset();
     reply_ = {};
     has_all_headers_ = false;
-    began_ = platform::now();
+    moved_at_ = began_ = platform::now();
+    moved_bytes_ = 0;
     describe(request);
     sign(request, credentials);
     set(CURLOPT_HTTPHEADER, headers_.get());
     listen();
     const CURLcode result = curl_easy_perform(easy_.get());
+    if (result == CURLE_ABORTED_BY_CALLBACK) return {.trouble = "the server was silent or slow for too long"};
     if (result != CURLE_OK)
       return {.trouble = error_[0] != '\0' ? error_.data() : curl_easy_strerror(result)};
     // To libcurl, an answer that ends among its headers is whole and has no body. That would pass for a damaged object.
@@ -128,8 +139,8 @@ class Connection {
   void listen() {
     set(CURLOPT_NOSIGNAL, 1L);
     set(CURLOPT_CONNECTTIMEOUT, stall_seconds);
-    set(CURLOPT_LOW_SPEED_TIME, stall_seconds);
-    set(CURLOPT_LOW_SPEED_LIMIT, 100L);
+    set(CURLOPT_SOCKOPTDATA, &socket_);
+    set(CURLOPT_SOCKOPTFUNCTION, &note_socket);
     set(CURLOPT_BUFFERSIZE, 256L << 10);
     set(CURLOPT_ERRORBUFFER, error_.data());
     set(CURLOPT_WRITEDATA, &reply_.body);
@@ -148,15 +159,36 @@ class Connection {
     return size;
   }
 
-  static size_t note_header(char* line, size_t /*one*/, size_t size, void* is_last) {
-    *static_cast<bool*>(is_last) = std::string_view(line, size) == "\r\n";
+  // It is given trailers too.
+  static size_t note_header(char* bytes, size_t /*one*/, size_t size, void* has_all) {
+    const std::string_view line(bytes, size);
+    if (line == "\r\n" || line.starts_with("HTTP/")) *static_cast<bool*>(has_all) = line == "\r\n";
     return size;
   }
 
-  static int must_stop(void* connection, curl_off_t /*to_get*/, curl_off_t /*got*/, curl_off_t /*to_send*/,
-                       curl_off_t /*sent*/) {
-    const Connection& self = *static_cast<Connection*>(connection);
-    return platform::now() - self.began_ > grace_after_interruption && self.interrupted_() ? 1 : 0;
+  static int note_socket(void* noted, curl_socket_t socket, curlsocktype /*purpose*/) {
+    *static_cast<curl_socket_t*>(noted) = socket;
+    return CURL_SOCKOPT_OK;
+  }
+
+  // To libcurl, bytes are sent once the kernel has them. Those in the server's own buffer cannot be seen at all, so an upload
+  // gets as long again as it has taken.
+  static int must_stop(void* connection, curl_off_t /*to_get*/, curl_off_t got, curl_off_t /*to_send*/,
+                       curl_off_t sent) {
+    Connection& self = *static_cast<Connection*>(connection);
+    int queued = 0;
+    if (ioctl(self.socket_, SIOCOUTQ, &queued) != 0) queued = 0;
+    const Nanos now = platform::now();
+    if (const curl_off_t moved = got + sent - queued; moved > self.moved_bytes_) {
+      self.moved_bytes_ = moved;
+      self.moved_at_ = now;
+    }
+    const bool is_uploading = sent != 0 && got == 0;
+    const Nanos silence = now - self.moved_at_ - (is_uploading ? self.moved_at_ - self.began_ : 0);
+    const Nanos behind = now - self.began_ - self.moved_bytes_ * platform::second / bytes_per_second_min;
+    if (std::max(silence, behind) > stall_seconds * platform::second) return 1;
+    const bool is_large = sent > small_upload_bytes && self.moved_bytes_ > small_upload_bytes;
+    return !is_large && now - self.began_ > grace_after_interruption && self.interrupted_() ? 1 : 0;
   }
 
   void read_error() {
@@ -179,6 +211,9 @@ class Connection {
   Reply reply_;
   bool has_all_headers_ = false;
   Nanos began_ = 0;
+  Nanos moved_at_ = 0;
+  curl_off_t moved_bytes_ = 0;
+  curl_socket_t socket_ = CURL_SOCKET_BAD;
   std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> easy_{curl_easy_init(), curl_easy_cleanup};
 };
 
@@ -186,6 +221,8 @@ class Bucket final : public Store {
  public:
   Bucket(S3Settings settings, std::function<bool()> interrupted)
       : Store(settings.place), settings_(std::move(settings)), interrupted_(std::move(interrupted)) {}
+
+  std::string full_name() const override { return place() + " at " + settings_.endpoint; }
 
   void put(const std::string& name, ByteSpan bytes) override {
     send({.method = "PUT", .name = name, .body = bytes});
@@ -233,7 +270,9 @@ class Bucket final : public Store {
       Reply reply = send_once(request);
       if (reply.trouble.empty() || (reply.status == 404 && reply.code == "NoSuchKey" && request.body.empty()))
         return reply;
-      if (!reply.may_pass() || attempt == settings_.attempts) {
+      const bool may_be_half_renewed =
+          attempt <= attempts_with_bad_credentials && std::ranges::count(credentials_codes, reply.code) != 0;
+      if (!(reply.may_pass() || may_be_half_renewed) || attempt == settings_.attempts) {
         const Errc code = reply.may_pass()      ? Errc::io
                           : reply.status == 403 ? Errc::read_only
                           : reply.status == 404 ? Errc::not_found
@@ -269,7 +308,9 @@ class Bucket final : public Store {
 }  // namespace
 
 std::unique_ptr<Store> open_s3(const StoreOptions& options) {
-  return std::make_unique<Bucket>(S3Settings(options), options.interrupted);
+  S3Settings settings(options);
+  settings.renew_credentials();
+  return std::make_unique<Bucket>(std::move(settings), options.interrupted);
 }
 
 }  // namespace wharf::archive

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <sstream>
 
 #include "formats/points.h"
 
@@ -29,11 +30,13 @@ bool is_made_of(const std::string& text, std::string_view signs) {
 
 // As in https://s3.eu-west-1.example.com. Servers that have no regions take the other.
 std::string region_in(const std::string& endpoint) {
-  constexpr std::string_view before = "://s3.";
-  const size_t found = endpoint.find(before), begin = found + before.size();
-  const std::string word =
-      found == std::string::npos ? "" : endpoint.substr(begin, endpoint.find('.', begin) - begin);
-  return std::ranges::count(word, '-') >= 2 ? word : "us-east-1";
+  std::istringstream words(endpoint.substr(std::min(endpoint.find("://s3"), endpoint.size())));
+  for (std::string word; std::getline(words, word, '.');) {
+    if (word == "://s3" || word == "://s3-fips" || word == "dualstack") continue;
+    if (std::ranges::count(word, '-') >= 2 && is_made_of(word, "-")) return word;
+    break;
+  }
+  return "us-east-1";
 }
 
 }  // namespace
@@ -68,7 +71,6 @@ S3Settings::S3Settings(const StoreOptions& options)
   require(is_made_of(region, "-_"), "has a region that is not like eu-west-1; check AWS_REGION");
   attempts = cli::parse_whole(first_set({"AWS_MAX_ATTEMPTS"}, std::to_string(attempts)), 10).value_or(0);
   require(attempts != 0, "needs AWS_MAX_ATTEMPTS to be 1 or more");
-  renew_credentials();
 }
 
 Credentials S3Settings::renew_credentials() {

@@ -1,6 +1,7 @@
 // Where an archive lies: named objects, in a folder or under a prefix of an S3 bucket. docs/internals/archive-format.md says which.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -23,10 +24,12 @@ class Store {
   virtual ~Store() = default;
 
   const std::string& place() const { return place_; }
+  virtual std::string full_name() const { return place_; }  // which tells it from any other
   std::string place_of(const std::string& name) const { return place_ + "/" + name; }
 
   // Durably, and in one step. If it throws, the object may still appear, at any later time.
   virtual void put(const std::string& name, ByteSpan bytes) = 0;
+  // An object that the disk cannot read comes back empty, and so counts as damaged.
   virtual std::optional<std::string> get(const std::string& name) = 0;
   virtual void remove(
       const std::vector<std::string>& names) = 0;  // durably, in any order. They need not exist
@@ -34,6 +37,11 @@ class Store {
   virtual std::vector<Listed> list(const std::string& folder) = 0;
   // An object's file, if it has one, for the rights of what is restored from it.
   virtual std::optional<platform::File> file_of(const std::string& /*name*/) { return std::nullopt; }
+
+  uint64_t failed_reads() const { return failed_reads_; }
+
+ protected:
+  std::atomic<uint64_t> failed_reads_ = 0;
 
  private:
   std::string place_;
@@ -49,7 +57,7 @@ struct StoreOptions {
   std::function<bool()> interrupted = [] { return false; };
 };
 
-// Errc::invalid_argument if they are malformed or incomplete. It does not look at the place.
+// Errc::invalid_argument if they are malformed or incomplete. It looks neither at the place nor for credentials.
 void check_settings(const StoreOptions& options);
 std::unique_ptr<Store> open_store(const StoreOptions& options);
 std::unique_ptr<Store> open_folder(const StoreOptions& options);

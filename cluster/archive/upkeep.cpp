@@ -59,7 +59,11 @@ class Pruner {
       : store_(store), since_(since), is_dry_run_(is_dry_run) {}
 
   Pruned run() {
-    for (const Base* base : catalog_.settled([&] { return choose(); })) remove({base->name.text()});
+    const std::vector<const Base*> unneeded = catalog_.settled([&] { return choose(); });
+    if (store_.failed_reads() != failed_reads_)
+      fail(Errc::io, store_.place(),
+           "has an object that its disk cannot read, so nothing was pruned; verify it");
+    for (const Base* base : unneeded) remove({base->name.text()});
     for (const auto& [name, head] : catalog_.heads()) {
       if (name != head_name && !kept_ends_.contains(id_of(head.last)) && !is_recent(head.reach.time))
         remove({name});
@@ -180,10 +184,15 @@ class Pruner {
     checker.finish();
   }
 
+  // One listing can miss a hold that is renewed meanwhile.
   void read_holds() {
-    for (const Listed& listed : store_.list(HoldName::folder)) {
-      if (const auto hold = parse<HoldName>(listed.name))
-        has_lapsed(hold->time) ? remove(listed) : holds_.push_back(*hold);
+    std::map<std::string, uint64_t> found;
+    for (int listings = 0; listings < 2; ++listings) {
+      for (const Listed& listed : store_.list(HoldName::folder)) found[listed.name] = listed.bytes;
+    }
+    for (const auto& [name, bytes] : found) {
+      if (const auto hold = parse<HoldName>(name))
+        has_lapsed(hold->time) ? remove({name, bytes}) : holds_.push_back(*hold);
     }
   }
 
@@ -220,6 +229,7 @@ class Pruner {
   const RecordTime since_;
   const bool is_dry_run_;
   const RecordTime now_ = record_time_now();
+  const uint64_t failed_reads_ = store_.failed_reads();
   Catalog catalog_{store_};
   bool doubts_own_clock_ = false;
   std::set<CommitId> kept_ends_;
@@ -232,18 +242,52 @@ class Pruner {
   std::vector<std::string> doomed_;
 };
 
-}  // namespace
+using Names = std::set<std::string>;
 
-void verify(Catalog& catalog, const OnProgress& on_progress) {
+// Reads the `suspects`, or with none everything, and returns those that are damaged.
+Names find_damaged(Catalog& catalog, const Names& suspects, const OnProgress& on_progress) {
+  const auto for_each_object = [&](const auto& visit) {
+    const auto if_wanted = [&](auto& object) {
+      if (suspects.empty() || suspects.contains(object.name.text())) visit(object);
+    };
+    std::ranges::for_each(catalog.bases(), if_wanted);
+    std::ranges::for_each(catalog.logs(), if_wanted);
+  };
   uint64_t bytes = 0;
-  for (const Base& base : catalog.bases()) bytes += base.bytes;
-  for (const LogObject& log : catalog.logs()) bytes += log.bytes;
+  for_each_object([&](const auto& object) { bytes += object.bytes; });
   ops::Meter meter(catalog.store().place(), {0, on_progress});
   meter.begin("verifying", bytes);
   Checker checker(catalog, meter);
-  for (Base& base : catalog.bases()) checker.check(base);
-  for (LogObject& log : catalog.logs()) checker.check(log);
+  for_each_object([&](auto& object) { checker.check(object); });
   checker.finish();
+  Names damaged;
+  for_each_object([&](const auto& object) {
+    if (object.is_damaged) damaged.insert(object.name.text());
+  });
+  return damaged;
+}
+
+void check_heads_and_names(Catalog& catalog) {
+  Store& store = catalog.store();
+  for (const char* folder : {OwnHeadName::folder, DatabaseName::folder}) {
+    for (const Listed& listed : store.list(folder)) {
+      const std::string& name = listed.name;
+      if (name != head_name && !parse<OwnHeadName>(name) && !parse<DatabaseName>(name)) continue;
+      const std::optional<Error> error = caught([&] { get_object(store, name); }, Errc::corrupt);
+      if (bool is_damaged = false; error && store.get(name)) catalog.note_damage(is_damaged, *error);
+    }
+  }
+}
+
+}  // namespace
+
+// What a pruning removed meanwhile is not in the second listing.
+Catalog verify(Store& store, const OnProgress& on_progress) {
+  std::optional<Catalog> catalog(store);
+  if (const Names suspects = find_damaged(*catalog, {}, on_progress); !suspects.empty())
+    find_damaged(catalog.emplace(store), suspects, on_progress);
+  check_heads_and_names(*catalog);
+  return std::move(*catalog);
 }
 
 RecordTime time_ago(std::chrono::milliseconds age) {

@@ -7,7 +7,7 @@
 namespace wharf::archive {
 
 // Reads every base and log object, so that the catalog knows all the damage.
-void verify(Catalog& catalog, const OnProgress& on_progress);
+Catalog verify(Store& store, const OnProgress& on_progress);
 
 struct Pruned {
   uint64_t objects = 0;

@@ -218,5 +218,18 @@ TEST_F(Copies, ABackupOfAnUndoneHistoryDoesNotReplaceWhatWasRestored) {
   expect_command({"restore", restored_, directory_.file("undone.bak")}, 2, "ask to replace");
 }
 
+TEST_F(Archive, RefusesAnIdleTimeThatCameTwice) {
+  write();
+  take_base();
+  const std::unique_ptr<Store> store = open_store({.place = place_});
+  Head head = read_head(*store).value();
+  head.reach.time += 3'600'000;  // as the clock showed before it was set back
+  put_object(*store, head_name, bytes_of(head));
+  const State second = write();
+  take_base();
+  expect_command(restoring(second.time), 2, "a clock was set back");
+  expect_restores("latest", second);
+}
+
 }  // namespace
 }  // namespace wharf::archive::test

@@ -76,8 +76,7 @@ TEST_F(Archive, ChangedObjectsAndNamesGiveAnErrorAtWorst) {
       restore(store, {restored_, goals.at(seed % 4), {}, [](const std::string& /*line*/) {}});
     })];
     attempt([&] {
-      Catalog catalog(store);
-      if (mutator.one_in(2)) verify(catalog, {});
+      Catalog catalog = mutator.one_in(2) ? verify(store, {}) : Catalog(store);
       contents_as_json(catalog);
       prune(store, goals[1].value, false);
     });

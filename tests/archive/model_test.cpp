@@ -16,6 +16,7 @@ class MemoryStore final : public Store {
     objects[name].assign(bytes.data(), bytes.size());
   }
   std::optional<std::string> get(const std::string& name) override {
+    if (name.starts_with(BaseName::folder) && before_manifest) std::exchange(before_manifest, {})();
     return objects.contains(name) ? std::optional(objects.at(name)) : std::nullopt;
   }
   void remove(const std::vector<std::string>& names) override {
@@ -30,6 +31,7 @@ class MemoryStore final : public Store {
   }
 
   std::map<std::string, std::string> objects;
+  std::function<void()> before_manifest;
 };
 
 // Stores what archivers would, and knows which databases are still in use.
@@ -82,8 +84,7 @@ struct Model {
   }
 
   std::set<CommitId> restorable() {
-    Catalog catalog(store);
-    verify(catalog, {});
+    Catalog catalog = verify(store, {});
     std::set<CommitId> found;
     for (const Moment& commit : commits) {
       if (!catalog.path_to(id_of(commit)).bases.empty()) found.insert(id_of(commit));
@@ -147,6 +148,14 @@ TEST(ForkedHistories, ArePrunedDownToANewBase) {
     prune(model.store, model.clock + 10, false);
     ASSERT_EQ(model.store.objects.size(), 2U) << seed;
     ASSERT_EQ(model.latest(), id_of(model.in_use[0])) << seed;
+  }
+}
+
+TEST(ForkedHistories, ShowNoDamageToAVerificationBesideAPruning) {
+  for (uint64_t seed = 0; seed < seeds; ++seed) {
+    Model model(seed);
+    model.store.before_manifest = [&] { prune(model.store, model.clock, false); };
+    ASSERT_THAT(verify(model.store, {}).damage(), testing::IsEmpty()) << seed;
   }
 }
 

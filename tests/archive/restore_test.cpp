@@ -164,5 +164,23 @@ TEST_F(ThreeObjects, ADamagedHeadCostsNothing) {
   EXPECT_EQ(files_in("log").size(), 4U);
 }
 
+TEST_F(Archive, VerifyReadsTheHeadAndTheDatabasesName) {
+  write();
+  take_base();
+  for (const char* folder : {"head", "database"}) {
+    const std::string file = files_in(folder).at(0);
+    spoil(file);
+    expect_command({"archive", "verify", place_}, 3, file);
+  }
+  take_base();
+  expect_command({"archive", "verify", place_}, 0);
+}
+
+TEST_F(Archive, TakesNoZoneAfterASlashForUtc) {
+  write();
+  take_base();
+  expect_command(restoring("2020-01-08 14:02/CET"), 2, "time zone");
+}
+
 }  // namespace
 }  // namespace wharf::archive::test

@@ -4,7 +4,8 @@
 #include <fstream>
 #include <future>
 
-#include "archive/store.h"
+#include "archive/s3_settings.h"
+#include "files/archive_status.h"
 #include "fixture.h"
 
 namespace wharf::archive::test {
@@ -94,6 +95,45 @@ TEST_F(S3Answers, ABucketInAnotherRegionIsRefusedWithTheEndpointThatHasIt) {
     return refusal(301, "PermanentRedirect", "<Endpoint>s3.eu-west-1.example</Endpoint>");
   };
   EXPECT_THAT(get(respond), HasSubstr("s3.eu-west-1.example"));
+}
+
+TEST_F(S3Answers, AChunkedAnswerMayHaveATrailer) {
+  const auto respond = [](const std::string&) {
+    return "HTTP/1.1 200 -\r\nConnection: close\r\nTransfer-Encoding: "
+           "chunked\r\n\r\n6\r\nobject\r\n0\r\nx-sum: 1\r\n\r\n";
+  };
+  EXPECT_EQ(get(respond), "object");
+}
+
+TEST_F(S3Answers, ARequestOutlastsCredentialsThatAreHalfRenewed) {
+  const auto respond = [&](const std::string& request) {
+    renew("second");
+    return request.find("token: second") != std::string::npos ? answer(200, "object")
+                                                              : refusal(403, "SignatureDoesNotMatch");
+  };
+  EXPECT_EQ(get(respond), "object");
+}
+
+TEST_F(S3Answers, SettingsAreSoundBeforeTheCredentialsHaveCome) {
+  fs::remove(credentials_);
+  EXPECT_NO_THROW(check_settings({"s3://port", "http://" + port_.address()}));
+}
+
+TEST_F(S3Answers, TheRegionIsFoundInEachFormOfEndpoint) {
+  for (const char* name : {"AWS_REGION", "AWS_DEFAULT_REGION"}) unsetenv(name);
+  for (const std::string start : {"s3.", "s3.dualstack.", "s3-fips.", "s3-fips.dualstack."})
+    EXPECT_EQ(S3Settings({"s3://port", "https://" + start + "us-west-2.example"}).region, "us-west-2");
+}
+
+TEST_F(S3Answers, TwoServersWithOneBucketsNameHaveAStatusEach) {
+  setenv("AWS_MAX_ATTEMPTS", "1", 1);
+  const std::string path = directory_.file("port.db");
+  create_small(path).close();
+  for (const Port& closed : std::array<Port, 2>()) {
+    const Relay relay(path, "s3://port", {"--endpoint", "http://" + closed.address()});
+    await("a round", [&] { return relay.log().find("failed") != std::string::npos; });
+  }
+  EXPECT_EQ(read_statuses(platform::resolve_path(path)).size(), 2U);
 }
 
 }  // namespace

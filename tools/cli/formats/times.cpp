@@ -228,7 +228,7 @@ class WrittenTime {
       return set(zone_, "");
     }
     const char* const zones = std::getenv("TZDIR");
-    if (word.find('.') != std::string::npos ||
+    if (word.starts_with('/') || word.find('.') != std::string::npos ||
         !std::filesystem::is_regular_file(
             fmt::format("{}/{}", zones != nullptr ? zones : "/usr/share/zoneinfo", word)))
       refuse("has a time zone that this host does not know");
