@@ -138,6 +138,7 @@ class Connection {
 
   void listen() {
     set(CURLOPT_NOSIGNAL, 1L);
+    set(CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});  // HTTP/2 keeps a connection that has timed out
     set(CURLOPT_CONNECTTIMEOUT, stall_seconds);
     set(CURLOPT_SOCKOPTDATA, &socket_);
     set(CURLOPT_SOCKOPTFUNCTION, &note_socket);

@@ -14,6 +14,7 @@ using Json = nlohmann::json;
 constexpr size_t reply_bytes_max = 1 << 20;
 constexpr size_t quoted_bytes_max = 200;
 constexpr std::chrono::milliseconds repeat_gap{100};
+constexpr std::chrono::seconds straggler_wait{1};
 constexpr std::chrono::minutes look_up_time_max{1};
 
 std::string recode(decltype(EVP_EncodeBlock) code, const std::string& from) {
@@ -53,8 +54,7 @@ std::string transaction_for(const EtcdRequest& request, const std::string& plain
   return transaction.dump();
 }
 
-EtcdAnswer parse_answer(const std::string& reply, const std::string& key) try {
-  const Json json = Json::parse(reply);
+EtcdAnswer parse_answer(const Json& json, const std::string& key) {
   const Json& responses = json.at("responses");
   const Json& range = responses.at(responses.size() == 2 ? 1 : 0).at("response_range");
   if (!range.contains("kvs"))
@@ -64,8 +64,6 @@ EtcdAnswer parse_answer(const std::string& reply, const std::string& key) try {
   const uint64_t revision = Json::parse(found.at("mod_revision").get<std::string>());
   return {StoredRecord{decode_record(from_base64(found.at("value"))), revision},
           responses.at(0).contains("response_put")};
-} catch (const Json::exception&) {
-  throw Refused("it answers " + reply.substr(0, quoted_bytes_max));
 }
 
 size_t collect(char* bytes, size_t /*one*/, size_t size, void* reply) {
@@ -108,6 +106,8 @@ Etcd::Etcd(EtcdOptions options, const std::string& database)
   set(easy, CURLOPT_NOSIGNAL, 1L);
   set(easy, CURLOPT_PROXY, "");  // elections must not depend on whatever proxy the environment names
   set(easy, CURLOPT_TIMEOUT_MS, static_cast<long>(options_.timeout.count()));
+  // With HTTP/2, every repeat would share a connection that has gone dead.
+  set(easy, CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
   set(easy, CURLOPT_WRITEFUNCTION, collect);
   if (!options_.authority_file.empty()) set(easy, CURLOPT_CAINFO, options_.authority_file.c_str());
   if (!options_.authority_file.empty()) set(easy, CURLOPT_CAPATH, nullptr);
@@ -115,56 +115,173 @@ Etcd::Etcd(EtcdOptions options, const std::string& database)
   if (!options_.key_file.empty()) set(easy, CURLOPT_SSLKEY, options_.key_file.c_str());
 }
 
-Etcd::Attempt::Attempt(Etcd& etcd, size_t to_endpoint)
+Etcd::Attempt::Attempt(Etcd& etcd, Route to)
     : multi(etcd.multi_.get()),
-      endpoint(to_endpoint % etcd.options_.endpoints.size()),
+      route(std::move(to)),
       easy(curl_easy_duphandle(etcd.easy_.get()), curl_easy_cleanup) {
   if (!easy) throw std::bad_alloc();
-  const std::string& url = etcd.options_.endpoints[endpoint];
+  const std::string& url = etcd.options_.endpoints[route.endpoint];
   set(easy.get(), CURLOPT_URL, (url + (url.ends_with('/') ? "" : "/") + "v3/kv/txn").c_str());
   set(easy.get(), CURLOPT_COPYPOSTFIELDS, etcd.transaction_.c_str());
   set(easy.get(), CURLOPT_WRITEDATA, &reply);
-  if (UrlHost& host = etcd.hosts_[endpoint]; host.is_a_name()) {
-    if (const std::string& known = host.rule(); !known.empty())
-      rule.reset(curl_slist_append(nullptr, known.c_str()));
-    set(easy.get(), CURLOPT_RESOLVE, rule.get());
+  if (!route.address.empty()) {
+    rule.reset(curl_slist_append(nullptr, ("::" + route.address + ":").c_str()));
+    if (!rule) throw std::bad_alloc();
+    set(easy.get(), CURLOPT_CONNECT_TO, rule.get());
+  } else if (etcd.hosts_[route.endpoint].is_a_name()) {
     set(easy.get(), CURLOPT_RESOLVER_START_FUNCTION, refuse_look_up);
   }
   require(curl_multi_add_handle(multi, easy.get()));
 }
 
+std::vector<Etcd::Route> Etcd::routes() {
+  std::vector<Route> all;
+  for (size_t endpoint = 0; endpoint < hosts_.size(); ++endpoint) {
+    const std::vector<std::string>& addresses = hosts_[endpoint].addresses();
+    if (addresses.empty()) all.push_back({endpoint, ""});
+    for (const std::string& address : addresses) all.push_back({endpoint, address});
+  }
+  return all;
+}
+
+Etcd::Route Etcd::route_after(const Route& route) {
+  const std::vector<Route> all = routes();
+  const auto found = std::ranges::find(all, route);
+  return found == all.end() || found + 1 == all.end() ? all.front() : found[1];
+}
+
 // A relay has no link before its first request, so that one may wait for a look-up.
 void Etcd::start(const EtcdRequest& request) {
-  post(transaction_for(request, key_), transaction_.empty() ? Clock::now() + options_.timeout : Clock::now());
+  const bool surveys = needs_survey_ || (revision_ == 0 && !request.change);
+  post(transaction_for(surveys ? EtcdRequest() : request, key_), surveys,
+       transaction_.empty() ? Clock::now() + options_.timeout : Clock::now());
 }
 
 // Every endpoint is looked up, so that the others are known if this one fails together with the name server.
-void Etcd::post(std::string transaction, Clock::time_point awaits_look_up_until) {
+void Etcd::post(std::string transaction, bool surveys, Clock::time_point awaits_look_up_until) {
   for (UrlHost& host : hosts_) host.refresh();
-  hosts_[endpoint_ % hosts_.size()].await_first_answer(awaits_look_up_until);
+  hosts_[route_.endpoint].await_first_answer(awaits_look_up_until);
   transaction_ = std::move(transaction);
-  attempts_.emplace_back(*this, endpoint_);
-  repeat_at_ = Clock::now() + repeat_gap;
+  survey_.reset();
+  if (surveys) {
+    const Clock::time_point until = std::min(awaits_look_up_until, Clock::now() + straggler_wait);
+    for (const UrlHost& host : hosts_) host.await_first_answer(until);
+    survey_ = Survey{.routes = routes()};
+    for (const Route& route : survey_->routes) attempts_.emplace_back(*this, route);
+  } else {
+    if (std::ranges::count(routes(), route_) == 0) route_ = route_after(route_);
+    attempts_.emplace_back(*this, route_);
+  }
+  plan_repeat();
 }
 
-// The request fails when its first attempt does, since that is the first to time out.
+void Etcd::repeat() {
+  if (survey_) {
+    for (const Route& route : survey_->routes) {
+      if (!survey_->replies.contains(route)) attempts_.emplace_back(*this, route);
+    }
+  } else {
+    attempts_.emplace_back(*this, route_after(attempts_.back().route));
+  }
+  plan_repeat();
+}
+
+// Once every member has the request, the gaps grow, to spare an etcd that is only slow.
+void Etcd::plan_repeat() {
+  Clock::duration gap = repeat_gap;
+  if (attempts_.size() >= routes().size())
+    gap = std::max({gap, answer_time_, (Clock::now() - attempts_.front().sent_at) / 4});
+  repeat_at_ = Clock::now() + gap;
+}
+
+// Any request but a survey fails when its first attempt does, since that is the first to time out.
 std::optional<EtcdAnswer> Etcd::take_answer() {
   if (!is_asking()) return std::nullopt;
   int count = 0;
   require(curl_multi_perform(multi_.get(), &count));
-  while (const CURLMsg* done = curl_multi_info_read(multi_.get(), &count)) {
+  std::optional<EtcdAnswer> answer;
+  while (const CURLMsg* done = answer ? nullptr : curl_multi_info_read(multi_.get(), &count)) {
     const auto attempt =
         std::ranges::find(attempts_, done->easy_handle, [](const Attempt& each) { return each.easy.get(); });
-    EtcdAnswer answer = answer_to(*attempt, done->data.result);
-    if (!answer.stored && attempt != attempts_.begin()) continue;
+    Reply reply = reply_to(*attempt, done->data.result);
+    if (reply.answer.stored) answer_time_ = Clock::now() - attempt->sent_at;
+    if (survey_) {
+      survey_->replies.emplace(attempt->route, std::move(reply));
+    } else if (EtcdAnswer judged = judge(attempt->route, std::move(reply));
+               judged.stored || attempt == attempts_.begin()) {
+      answer = std::move(judged);
+    }
+  }
+  if (survey_) answer = conclude(*survey_);
+  if (answer) {
     attempts_.clear();
-    return answer;
+  } else if (Clock::now() >= repeat_at_) {
+    repeat();
   }
-  if (Clock::now() >= repeat_at_) {
-    attempts_.emplace_back(*this, attempts_.back().endpoint + 1);
-    repeat_at_ = Clock::now() + repeat_gap;
+  return answer;
+}
+
+EtcdAnswer Etcd::judge(const Route& route, Reply reply) {
+  if (const auto& stored = reply.answer.stored) {
+    if (revision_ == 0 || (reply.cluster == cluster_ && stored->revision >= revision_))
+      return trust(route, reply);
+    needs_survey_ = true;
+    reply.answer = {.failure = "etcd at " + without_password(options_.endpoints[route.endpoint]) +
+                               " has lost data, or is now another cluster"};
   }
-  return std::nullopt;
+  route_ = route_after(route);
+  return reply.answer;
+}
+
+EtcdAnswer Etcd::trust(const Route& route, const Reply& reply) {
+  route_ = route;
+  cluster_ = reply.cluster;
+  revision_ = reply.answer.stored.value().revision;
+  needs_survey_ = false;
+  return reply.answer;
+}
+
+// A record beats none. Then the cluster with the most members wins, and then the newest record.
+std::optional<EtcdAnswer> Etcd::conclude(Survey& survey) {
+  const auto& replies = survey.replies;
+  std::map<std::string, size_t> sizes;  // by cluster
+  std::map<std::pair<std::string, uint64_t>, size_t> alike;
+  bool most_agree = false;
+  for (const auto& [route, reply] : replies) {
+    ++sizes[reply.cluster];
+    if (!reply.answer.stored) continue;
+    most_agree |=
+        ++alike[{reply.cluster, reply.answer.stored->revision}] >= majority_of(survey.routes.size());
+  }
+  const bool is_absent = is_absent_from_most(survey);
+  if (!alike.empty() || is_absent) survey.ends_at = std::min(survey.ends_at, Clock::now() + straggler_wait);
+  if (!most_agree && replies.size() < survey.routes.size() && Clock::now() < survey.ends_at)
+    return std::nullopt;
+
+  const auto& [route, best] = *std::ranges::max_element(replies, {}, [&](const auto& each) {
+    const EtcdAnswer& answer = each.second.answer;
+    const StoredRecord stored = answer.stored.value_or(StoredRecord());
+    return std::tuple(answer.stored.has_value(), answer.is_absent, sizes[each.second.cluster],
+                      stored.record.epoch, stored.record.sessions, stored.revision);
+  });
+  if (best.answer.stored) return trust(route, best);
+  route_ = route;
+  if (is_absent) return best.answer;
+  std::string failures;
+  for (const auto& each : replies)
+    failures.append(failures.empty() ? "" : "; ").append(each.second.answer.failure);
+  return EtcdAnswer{.failure = failures};
+}
+
+// Half of a name's addresses speak for it, since etcd often listens on only one of IPv4 and IPv6.
+bool Etcd::is_absent_from_most(const Survey& survey) const {
+  std::map<size_t, ptrdiff_t> absences;  // by endpoint
+  for (const auto& [route, reply] : survey.replies)
+    absences[route.endpoint] += reply.answer.is_absent ? 1 : 0;
+  const size_t endpoints = std::ranges::count_if(absences, [&](const auto& each) {
+    return 2 * each.second >= std::ranges::count(survey.routes, each.first, &Route::endpoint);
+  });
+  return endpoints >= majority_of(hosts_.size());
 }
 
 void Etcd::wait(std::span<pollfd> others, Time timeout) {
@@ -180,20 +297,11 @@ void Etcd::wait(std::span<pollfd> others, Time timeout) {
     others[index].revents = waits[index].revents == 0 ? short{0} : others[index].events;
 }
 
-// A member that was rebuilt may have come up empty, as a cluster of its own. So one endpoint's "absent" proves nothing.
 EtcdAnswer Etcd::ask_each() {
-  std::string failures;
-  std::map<size_t, EtcdAnswer> absences;  // by endpoint
-  for (size_t tried = 0; tried < options_.endpoints.size(); ++tried) {
-    const size_t asked = endpoint_;
-    EtcdAnswer answer = ask(transaction_for({}, key_));
-    if (answer.stored) return answer;
-    if (answer.is_absent) absences[asked] = answer;
-    failures.append(tried == 0 ? "" : "; ").append(answer.failure);
-  }
-  if (absences.size() < majority_of(options_.endpoints.size())) throw Refused(failures);
-  endpoint_ = absences.begin()->first;
-  return absences.begin()->second;
+  post(transaction_for({}, key_), true, Clock::now() + look_up_time_max);
+  EtcdAnswer answer = await_answer();
+  if (!answer.stored && !answer.is_absent) throw Refused(answer.failure);
+  return answer;
 }
 
 StoredRecord Etcd::read() {
@@ -225,10 +333,14 @@ void Etcd::remove() {
 }
 
 EtcdAnswer Etcd::ask(std::string transaction) {
-  post(std::move(transaction), Clock::now() + look_up_time_max);
-  repeat_at_ =
-      Clock::time_point::max();  // the operator must be told truly whether it was this change that was stored
-  for (;; wait({}, options_.timeout)) {
+  post(std::move(transaction), false, Clock::now() + look_up_time_max);
+  // The operator must be told truly whether it was this change that was stored.
+  repeat_at_ = Clock::time_point::max();
+  return await_answer();
+}
+
+EtcdAnswer Etcd::await_answer() {
+  for (;; wait({}, repeat_gap)) {
     if (auto answer = take_answer()) return std::move(*answer);
   }
 }
@@ -240,15 +352,19 @@ bool Etcd::store(const Record& record, uint64_t revision) {
   return answer.changed;
 }
 
-EtcdAnswer Etcd::answer_to(const Attempt& attempt, CURLcode result) try {
-  if (result != CURLE_OK) throw Refused(curl_easy_strerror(result));
-  EtcdAnswer answer = parse_answer(attempt.reply, key_);
-  endpoint_ = answer.stored ? attempt.endpoint : attempt.endpoint + 1;
-  return answer;
-} catch (const Refused& refused) {
-  endpoint_ = attempt.endpoint + 1;
-  return {.failure =
-              "etcd at " + without_password(options_.endpoints[attempt.endpoint]) + ": " + refused.what()};
+Etcd::Reply Etcd::reply_to(const Attempt& attempt, CURLcode result) const {
+  std::string cause;
+  try {
+    if (result != CURLE_OK) throw Refused(curl_easy_strerror(result));
+    const Json json = Json::parse(attempt.reply);
+    return {parse_answer(json, key_), json.value(Json::json_pointer("/header/cluster_id"), "")};
+  } catch (const Refused& refused) {
+    cause = refused.what();
+  } catch (const Json::exception&) {
+    cause = "it answers " + attempt.reply.substr(0, quoted_bytes_max);
+  }
+  return {
+      {.failure = "etcd at " + without_password(options_.endpoints[attempt.route.endpoint]) + ": " + cause}};
 }
 
 }  // namespace wharf::cluster

@@ -19,7 +19,7 @@ struct EtcdOptions {
   std::string authority_file;
   std::string certificate_file;
   std::string key_file;
-  std::chrono::milliseconds timeout{1000};
+  std::chrono::milliseconds timeout{8000};  // etcd allows itself 7 s
 };
 
 class Etcd {
@@ -32,8 +32,11 @@ class Etcd {
   // For the relay, which has one request under way at most. `take_answer` carries it forward without blocking.
   //
   // A member of etcd that has frozen answers nothing, and the others lose what they pass on to it. So a request with no
-  // answer is soon sent to the next endpoint too, and the first answer counts. A change is stored at most once, but that
+  // answer is soon sent to the next member too, and the first answer counts. A change is stored at most once, but that
   // answer may then say that it was not.
+  //
+  // A member that was rebuilt may be a cluster of its own, with no record or an old one. So the first read is a survey, which
+  // asks every member. So is the request after an answer that does not fit the earlier ones, and it then changes nothing.
   void start(const EtcdRequest& request);
   std::optional<EtcdAnswer> take_answer();
   bool is_asking() const { return !attempts_.empty(); }
@@ -52,35 +55,68 @@ class Etcd {
   using Easy = std::unique_ptr<CURL, decltype(&curl_easy_cleanup)>;
   using Clock = std::chrono::steady_clock;
 
+  // Each address of an endpoint's name may be another member.
+  struct Route {
+    size_t endpoint = 0;
+    std::string address;  // empty if the URL has a number, or its name has not been found
+    auto operator<=>(const Route&) const = default;  // NOLINT(modernize-use-nullptr)
+  };
+
+  struct Reply {
+    EtcdAnswer answer;
+    std::string cluster;  // etcd's id for its own
+  };
+
   // One sending of the request.
   struct Attempt {
-    Attempt(Etcd& etcd, size_t to_endpoint);
+    Attempt(Etcd& etcd, Route to);
     Attempt(const Attempt&) = delete;
     Attempt& operator=(const Attempt&) = delete;
     ~Attempt() { curl_multi_remove_handle(multi, easy.get()); }
 
     CURLM* multi;
-    size_t endpoint;
+    Route route;
+    Clock::time_point sent_at = Clock::now();
     std::string reply;
     std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> rule{nullptr, curl_slist_free_all};
     Easy easy;
   };
 
-  void post(std::string transaction, Clock::time_point awaits_look_up_until);
+  struct Survey {
+    std::vector<Route> routes;
+    std::map<Route, Reply> replies;
+    Clock::time_point ends_at = Clock::time_point::max();
+  };
+
+  std::vector<Route> routes();
+  Route route_after(const Route& route);
+  void post(std::string transaction, bool surveys, Clock::time_point awaits_look_up_until);
+  void repeat();
+  void plan_repeat();
+  EtcdAnswer await_answer();
   EtcdAnswer ask(std::string transaction);
   EtcdAnswer ask_each();
   bool store(const Record& record, uint64_t revision);
-  EtcdAnswer answer_to(const Attempt& attempt, CURLcode result);
+  Reply reply_to(const Attempt& attempt, CURLcode result) const;
+  EtcdAnswer judge(const Route& route, Reply reply);
+  EtcdAnswer trust(const Route& route, const Reply& reply);
+  std::optional<EtcdAnswer> conclude(Survey& survey);
+  bool is_absent_from_most(const Survey& survey) const;
 
   EtcdOptions options_;
   std::string key_;
   std::vector<UrlHost> hosts_;  // one for each endpoint
-  size_t endpoint_ = 0;
+  Route route_;                 // which is asked first
+  std::string cluster_;         // of the last record that was trusted
+  uint64_t revision_ = 0;       // likewise
+  bool needs_survey_ = false;
+  std::optional<Survey> survey_;  // if the request is one
   std::string transaction_;
   std::unique_ptr<CURLM, decltype(&curl_multi_cleanup)> multi_;
   Easy easy_;  // which each attempt copies
   std::list<Attempt> attempts_;
   Clock::time_point repeat_at_;
+  Clock::duration answer_time_{};  // of the last record
 };
 
 }  // namespace wharf::cluster

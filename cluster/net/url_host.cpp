@@ -4,6 +4,7 @@
 #include <curl/curl.h>
 #include <netdb.h>
 
+#include <algorithm>
 #include <array>
 #include <memory>
 
@@ -24,13 +25,16 @@ std::string part_of(const std::string& url, CURLUPart part) {
   return std::unique_ptr<char, decltype(&curl_free)>(text, curl_free).get();
 }
 
-std::string numbers_of(const std::vector<Endpoint>& endpoints) {
-  std::string numbers;
+std::vector<std::string> numbers_of(const std::vector<Endpoint>& endpoints) {
+  std::vector<std::string> numbers;
   for (const Endpoint& endpoint : endpoints) {
     std::array<char, NI_MAXHOST> number{};
     if (getnameinfo(reinterpret_cast<const sockaddr*>(&endpoint.place), endpoint.size, number.data(),
-                    number.size(), nullptr, 0, NI_NUMERICHOST) == 0)
-      numbers.append(numbers.empty() ? "" : ",").append(number.data());
+                    number.size(), nullptr, 0, NI_NUMERICHOST) != 0)
+      continue;
+    const std::string text =
+        endpoint.place.ss_family == AF_INET6 ? std::string("[") + number.data() + "]" : number.data();
+    if (std::ranges::count(numbers, text) == 0) numbers.push_back(text);
   }
   return numbers;
 }
@@ -53,23 +57,23 @@ UrlHost::UrlHost(const std::string& url) {
 
 void UrlHost::refresh() {
   take_answer();
-  if (is_a_name() && !answer_.valid() && (rule_.empty() || Clock::now() >= stale_at_))
+  if (is_a_name() && !answer_.valid() && (numbers_.empty() || Clock::now() >= stale_at_))
     answer_ = start_look_up(address_);
 }
 
 void UrlHost::await_first_answer(Clock::time_point until) const {
-  if (rule_.empty() && answer_.valid()) answer_.wait_until(until);
+  if (numbers_.empty() && answer_.valid()) answer_.wait_until(until);
 }
 
-const std::string& UrlHost::rule() {
+const std::vector<std::string>& UrlHost::addresses() {
   take_answer();
-  return rule_;
+  return numbers_;
 }
 
 void UrlHost::take_answer() try {
   if (!answer_.valid() || answer_.wait_for(Clock::duration()) != std::future_status::ready) return;
   stale_at_ = Clock::now() + answer_lasts;
-  rule_ = address_ + ":" + numbers_of(answer_.get());
+  numbers_ = numbers_of(answer_.get());
 } catch (const Refused&) {
   // An older answer outlasts a name server that fails. With none, each request says that the name was not resolved.
 }

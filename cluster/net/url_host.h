@@ -22,15 +22,15 @@ class UrlHost {
   // Begins a look-up, unless one is under way or the last answer is recent.
   void refresh();
   void await_first_answer(Clock::time_point until) const;
-  // The last answer, as CURLOPT_RESOLVE takes it. Empty if there has been none.
-  const std::string& rule();
+  // The last answer, as a URL would have them. Empty if there has been none.
+  const std::vector<std::string>& addresses();
 
  private:
   void take_answer();
 
   std::string address_;
   std::future<std::vector<Endpoint>> answer_;
-  std::string rule_;
+  std::vector<std::string> numbers_;
   Clock::time_point stale_at_;
 };
 

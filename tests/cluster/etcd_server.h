@@ -45,6 +45,7 @@ class EtcdServer {
   const EtcdOptions& options() const { return options_; }
   // Returns once it answers. It keeps its data from one start to the next.
   void start();
+  void signal(int number) const { process_.value().signal(number); }
   void kill() { process_.reset(); }
 
  private:

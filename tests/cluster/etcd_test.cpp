@@ -1,4 +1,5 @@
 #include <dlfcn.h>
+#include <linux/filter.h>
 #include <netdb.h>
 
 #include <atomic>
@@ -15,8 +16,13 @@ std::atomic<int> look_ups_begun, look_ups_ended;
 }  // namespace
 
 // In place of the C library's. "etcd.test" stands for this host, by a name server that can stay silent for 20 s.
+// "pair.test" has two addresses.
 // NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
 extern "C" int getaddrinfo(const char* name, const char* service, const addrinfo* hints, addrinfo** found) {
+  if (name != nullptr && std::string_view(name) == "pair.test") {
+    const int error = getaddrinfo("127.0.0.2", service, hints, found);
+    return error != 0 ? error : getaddrinfo("127.0.0.1", service, hints, &(*found)->ai_next);
+  }
   if (name != nullptr && std::string_view(name) == "etcd.test") {
     ++look_ups_begun;
     for (int naps = 0; name_server_is_silent && naps < 2000; ++naps)
@@ -33,6 +39,13 @@ namespace {
 
 Record founded() {
   return Record::found("a", "127.0.0.1:1", {3, 40, UINT64_MAX});
+}
+
+EtcdAnswer answer_to(Etcd& etcd, const EtcdRequest& request) {
+  etcd.start(request);
+  std::optional<EtcdAnswer> answer;
+  await("an answer", [&] { return (answer = etcd.take_answer()).has_value(); });
+  return answer.value();
 }
 
 TEST(Etcd, AChangeIsStoredOnlyOverTheRecordThatItWasMadeFrom) {
@@ -92,12 +105,7 @@ TEST(Etcd, ARelayDoesNotWaitOutASilentNameServerAndUsesItsLateAnswer) {
   const std::string& url = server.options().endpoints.front();
   const std::string by_name = "http://etcd.test" + url.substr(url.rfind(':'));
   Etcd etcd({.endpoints = {by_name}, .timeout = std::chrono::milliseconds(200)}, "yard");
-  const auto ask = [&] {
-    etcd.start({});
-    std::optional<EtcdAnswer> answer;
-    await("an answer", [&] { return (answer = etcd.take_answer()).has_value(); });
-    return answer.value();
-  };
+  const auto ask = [&] { return answer_to(etcd, {}); };
   look_ups_begun = look_ups_ended = 0;
   name_server_is_silent = true;
   for (int requests = 0; requests < 3; ++requests) {
@@ -130,6 +138,65 @@ TEST(Etcd, HttpsChecksBothSides) {
   EtcdOptions nameless = server.options();
   nameless.certificate_file = nameless.key_file = "";
   EXPECT_THAT(refusal_of([&] { Etcd(nameless, "yard").read(); }), HasSubstr("etcd at https://"));
+}
+
+TEST(Etcd, EachAddressOfANameIsAsked) {
+  const EtcdServer server;
+  const std::string& url = server.options().endpoints.front();
+  const std::string port = url.substr(url.rfind(':'));
+  const Descriptor frozen = listen_on("127.0.0.2" + port);
+  const EtcdOptions options{.endpoints = {"http://pair.test" + port}, .timeout = server.options().timeout};
+  Etcd relays(options, "yard");
+  ASSERT_TRUE(answer_to(relays, {.change = founded()}).stored);
+  EXPECT_TRUE(Etcd(options, "yard").find());
+}
+
+TEST(Etcd, AMemberThatIsBehindAndAloneIsPassedOver) {
+  const EtcdServer behind, current;
+  Record later = founded();
+  later.raise_epoch();
+  Etcd(behind.options(), "yard").create(founded());
+  Etcd(current.options(), "yard").create(later);
+  EtcdOptions options = behind.options();
+  options.endpoints.insert(options.endpoints.end(), 2, current.options().endpoints.front());
+  EXPECT_TRUE(Etcd(options, "yard").read().record == later);
+  Etcd relays(options, "yard");
+  EXPECT_TRUE(answer_to(relays, {}).stored.value().record == later);
+}
+
+TEST(Etcd, ASlowAnswerCounts) {
+  const EtcdServer server;
+  Etcd(server.options(), "yard").create(founded());
+  Etcd etcd({.endpoints = server.options().endpoints}, "yard");
+  server.signal(SIGSTOP);
+  const std::jthread waker([&] {
+    std::this_thread::sleep_for(std::chrono::milliseconds(1300));
+    server.signal(SIGCONT);
+  });
+  EXPECT_EQ(answer_to(etcd, {}).failure, "");
+}
+
+TEST(Etcd, ARepeatLeavesAConnectionThatHasGoneDead) {
+  const Certificate certificate;
+  const EtcdServer server(&certificate);
+  EtcdOptions options = server.options();
+  options.timeout = EtcdOptions().timeout;  // later, etcd itself would end the connection
+  Etcd etcd(options, "yard");
+  etcd.create(founded());
+  // From now on, this process's open connections drop whatever arrives.
+  sock_filter drop = BPF_STMT(BPF_RET | BPF_K, 0);
+  const sock_fprog filter{1, &drop};
+  int deafened = 0;
+  for (int number = STDERR_FILENO + 1; number < FD_SETSIZE; ++number) {
+    sockaddr peer{};
+    socklen_t size = sizeof peer;
+    if (getpeername(number, &peer, &size) != 0 || peer.sa_family != AF_INET) continue;
+    if (setsockopt(number, SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter) != 0)
+      GTEST_SKIP() << "this kernel has no socket filters";
+    ++deafened;
+  }
+  ASSERT_GT(deafened, 0);
+  EXPECT_EQ(answer_to(etcd, {}).failure, "");
 }
 
 }  // namespace
