@@ -49,10 +49,12 @@ bool is_led_by(const Record& record, const Name& name) {
 void check_nobody_is_elected(const Target& target, const Enrolment& enrolment) {
   Etcd etcd = enrolment.client();
   if (!etcd.find()) return;
-  etcd.update([](Record& record) {
-    if (!record.primary.empty()) record.raise_epoch();
+  const auto elects = [](const Record& record) {
+    return !record.primary.empty() || !record.winners().empty();
+  };
+  etcd.update([&](Record& record) {
+    if (elects(record)) record.raise_epoch();
   });
-  const auto elects = [](const Record& record) { return !record.primary.empty(); };
   if (await_record({target.database, election_wait}, etcd, elects))
     throw Refused("the cluster can still elect a primary, and lose nothing; use `wharf cluster switch`");
 }

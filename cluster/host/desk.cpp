@@ -32,11 +32,16 @@ int open_directory(const Home& home) {
   return open(home.directory().c_str(), O_PATH | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC);
 }
 
+std::optional<uid_t> user_behind(const Descriptor& socket) {
+  ucred peer{};
+  socklen_t size = sizeof peer;
+  if (getsockopt(socket.number(), SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0) return std::nullopt;
+  return peer.uid;
+}
+
 bool is_trusted(const Descriptor& socket) {
-  ucred asker{};
-  socklen_t size = sizeof asker;
-  return getsockopt(socket.number(), SOL_SOCKET, SO_PEERCRED, &asker, &size) == 0 &&
-         (asker.uid == 0 || asker.uid == geteuid());
+  const std::optional<uid_t> asker = user_behind(socket);
+  return asker == 0U || asker == geteuid();
 }
 
 short events_of(const Descriptor& socket, Time timeout) {
@@ -54,12 +59,24 @@ Desk::Desk(const Home& home)
            0);  // with no sync, since commits may await this start. Or else bind fails
   const sockaddr_un address = address_in(directory_);
   if (bind(listener_.number(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0 ||
-      fchmodat(directory_.number(), socket_name, 0666, 0) != 0 || listen(listener_.number(), SOMAXCONN) != 0)
+      fchmodat(directory_.number(), socket_name, mode_, 0) != 0 || listen(listener_.number(), SOMAXCONN) != 0)
     refuse_with_errno("make a socket in " + home.directory().string());
 }
 
 Desk::~Desk() {
   unlinkat(directory_.number(), socket_name, 0);  // or else the next relay does
+}
+
+// To connect takes the right to write. Where a mode cannot name just the readers, it lets in everybody, as the database's door does.
+void Desk::open_to(const Readers& readers) {
+  struct stat own {};
+  if (fstatat(directory_.number(), socket_name, &own, AT_SYMLINK_NOFOLLOW) != 0) return;
+  const bool has_group = (readers.mode & S_IRGRP) != 0;
+  const bool has_others =
+      (readers.mode & S_IROTH) != 0 || readers.has_list || (has_group && readers.group != own.st_gid);
+  const mode_t mode = has_others ? 0666 : has_group ? 0660 : 0600;
+  if (std::exchange(mode_, mode) != mode && fchmodat(directory_.number(), socket_name, mode, 0) != 0)
+    refuse_with_errno("set the mode of the relay's socket");
 }
 
 void Desk::serve(const Answer& answer, Time now) {
@@ -92,6 +109,8 @@ DeskAnswer ask_relay(const Home& home, const std::string& request, Time timeout)
     if (errno == EAGAIN) return {.has_relay = true};
     refuse_with_errno("reach the relay through " + home.directory().string());
   }
+  if (struct stat around{}; fstat(number, &around) != 0 || user_behind(socket) != around.st_uid)
+    throw Refused("the socket in " + home.directory().string() + " is not its owner's relay");
   std::string text(answer_bytes_max, '\0');
   if (send(socket.number(), request.data(), request.size(), MSG_NOSIGNAL) < 0 ||
       events_of(socket, timeout) == 0)

@@ -1,11 +1,12 @@
 // The local socket in a relay's Home, through which `wharf cluster` asks it something. A request is one word, and its
-// answer is one message. Whoever can reach the socket may ask, and the relay is told whether that is its own user or root.
+// answer is one message. The database's readers may ask, and the relay is told whether that is its own user or root.
 #pragma once
 
 #include <functional>
 #include <list>
 
 #include "host/home.h"
+#include "host/rights.h"
 #include "protocol/context.h"
 
 namespace wharf::cluster {
@@ -20,6 +21,7 @@ class Desk {
   Desk& operator=(const Desk&) = delete;
   ~Desk();
 
+  void open_to(const Readers& readers);  // until then it is private
   // Answers whatever has been asked, and waits for nobody. A request whose asker has given up is dropped.
   void serve(const Answer& answer, Time now);
 
@@ -31,6 +33,7 @@ class Desk {
 
   Descriptor directory_;
   Descriptor listener_;
+  mode_t mode_ = 0600;
   std::list<Visitor> visitors_;
 };
 

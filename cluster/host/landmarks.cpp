@@ -1,6 +1,7 @@
 #include "host/landmarks.h"
 
 #include "log/record.h"
+#include "replica/private_file.h"
 
 namespace wharf::cluster {
 namespace {
@@ -33,10 +34,9 @@ void Landmarks::save(uint64_t own_epoch) const {
     if (landmark.is_commits_end != 0 && landmark.point.place.epoch == own_epoch) bytes += pack(landmark);
   }
   seal(bytes, seed);
-  const std::optional<File> file = File::open(path_, Access::create);
-  if (!file) fail(Errc::io, path_, "its directory was removed; start the relay again");
-  file->write(0, bytes);
-  file->truncate(bytes.size());
+  const File file = replica::open_private_file(path_);
+  file.write(0, bytes);
+  file.truncate(bytes.size());
 }
 
 }  // namespace wharf::cluster

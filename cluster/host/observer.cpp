@@ -88,6 +88,41 @@ HostReport Observer::report(Time now) {
   return report;
 }
 
+Condition Observer::condition(uint32_t mode, const std::string& disk_failure) const {
+  Condition own{mode, !disk_failure.empty()};
+  std::vector<std::string>& found = own.weaknesses;
+  if (own.disk_fails) found.push_back("has a disk that takes no writes: " + disk_failure);
+  const Record* record = relay_.record();
+  if (record == nullptr) return own;
+  const Status status = relay_.node().status();
+  if (!status.sure) found.emplace_back("has not caught up since it started or lost its links");
+  if (!status.reaches_etcd) found.emplace_back("cannot reach etcd");
+  for (const auto& [name, member] : record->members) {
+    if (name == relay_.options().name || member.duty != Duty::vote) continue;
+    const auto standby = status.standbys.find(name);
+    if (!relay_.listens_to(name)) {
+      found.push_back("is not linked to '" + name + "'");
+    } else if (standby != status.standbys.end() && !standby->second.is_ready) {
+      found.push_back("cannot count on '" + name + "', which has yet to sync what it lacks");
+    }
+  }
+  return own;
+}
+
+void Observer::list_weaknesses(const Condition& own, HostReport& report) const {
+  for (const std::string& weakness : own.weaknesses)
+    report.problems.push_back(printable("this host " + weakness));
+  const Record* record = relay_.record();
+  if (record == nullptr) return;
+  if (report.role != "primary" && record->voters.size() < 3)
+    report.problems.emplace_back("the loss of one more voter would stop commits");
+  for (const auto& [name, condition] : relay_.conditions()) {
+    if (!record->voters.contains(name)) continue;
+    for (const std::string& weakness : condition.weaknesses)
+      report.problems.push_back(printable(concat("'", name, "' ", weakness)));
+  }
+}
+
 void Observer::describe_primary(const Status& status, Time now, HostReport& report) const {
   std::map<Name, std::string> addresses = noted_;
   if (const Record* record = relay_.record()) {

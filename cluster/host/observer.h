@@ -19,6 +19,9 @@ class Observer {
   void look(Time now);
   // All but the host's own name and address.
   HostReport report(Time now);
+  Condition condition(uint32_t mode, const std::string& disk_failure) const;
+  // Whatever would keep a quorum from outlasting the loss of any one host, here or on another member.
+  void list_weaknesses(const Condition& own, HostReport& report) const;
 
  private:
   double age_of_commit_after(uint64_t number, Time now) const;

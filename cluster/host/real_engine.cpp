@@ -283,7 +283,8 @@ bool RealEngine::take_part(const CopyPart& part) try {
     install_copy();
     return true;
   }
-  copy.install_as(path_, has_quorum_ ? replica::Confirming::by_quorum : replica::Confirming::alone);
+  copy.install_as(path_, has_quorum_ ? replica::Confirming::by_quorum : replica::Confirming::alone,
+                  give_rights_);
   receiver_.reset();
   return true;
 } catch (const Error& error) {

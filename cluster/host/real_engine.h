@@ -28,6 +28,7 @@ class RealEngine final : public Engine {
   void stop_ringing() { copies_.reset(); }
   // It is called by `end_spare`, and each time before the database takes anything from another host.
   void end_spare_by(std::function<void()> call) { end_spare_ = std::move(call); }
+  void give_rights_by(replica::GiveRights call) { give_rights_ = std::move(call); }
   // As Replica::await_news. Any thread may call it, once there is a database.
   uint32_t await_news(uint32_t seen, Time longest) const;
   // As Replica::poll_news, where commits wait for this host.
@@ -112,6 +113,7 @@ class RealEngine final : public Engine {
   bool has_quorum_ = false;
   bool is_draining_ = false;
   std::function<void()> end_spare_ = [] {};
+  replica::GiveRights give_rights_;
   std::function<void()> ring_;
   CopyServer::Log log_;
 };

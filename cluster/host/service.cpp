@@ -6,6 +6,7 @@
 #include "files/quorum_file.h"
 #include "host/glance.h"
 #include "host/inquiry.h"
+#include "host/rights.h"
 
 namespace wharf::cluster {
 namespace {
@@ -86,6 +87,8 @@ Service::Service(ServiceOptions options)
       observer_(home_, engine_, relay_),
       spare_(home_.database()) {
   put_up_with([&] { home_.claim_name(); });
+  put_up_with([&] { tend_rights(); });
+  engine_.give_rights_by([this](const std::string& path) { give_peers_rights(path, relay_.conditions()); });
   engine_.end_spare_by([this] { spare_.end(); });
   EtcdOptions& etcd = options_.relay.etcd;
   const std::optional<Enrolment> saved = Enrolment::read(home_);
@@ -177,6 +180,13 @@ bool Service::outranks(const Greeting& rival) {
   return now >= is_new_until_ && (rival.epoch < epoch || now - rival_met_at_ < rival_patience);
 }
 
+void Service::tend_rights() {
+  const Readers readers = engine_.has_database() ? readers_of(home_.database()) : Readers();
+  mode_ = readers.mode;
+  relay_.share(observer_.condition(mode_, probe_.failure()));
+  desk_.open_to(readers);
+}
+
 // They are written again and again, since old files are cleared from /var/tmp.
 void Service::tend_marks(Time now) {
   if (!engine_.has_database()) return;
@@ -200,6 +210,7 @@ void Service::run() {
     if (!watcher.joinable() && engine_.has_database()) {
       relay_.set_database(engine_.database_id());
       put_up_with([&] { tend_marks(steady_now()); });
+      put_up_with([&] { tend_rights(); });
       watcher = std::jthread(std::bind_front(&Service::watch, this));
     }
     relay_.turn(&lock, [this](const auto& has_input) { return engine_.poll_news(has_input); });
@@ -208,6 +219,7 @@ void Service::run() {
     if (now < look_at) continue;
     look_at = now + Settings().tick() / 2;
     put_up_with([&] { observer_.look(now); });
+    put_up_with([&] { relay_.share(observer_.condition(mode_, probe_.failure())); });
     put_up_with([&] { desk_.serve(std::bind_front(&Service::answer, this), now); });
     put_up_with([&] { enrol_if_due(now); });
     put_up_with([&] { yield_to_a_later_primary(); });
@@ -223,6 +235,8 @@ void Service::run() {
       throw Error(Errc::io, home_.database().string() + ": was moved or deleted, so its relay stops");
     put_up_with([&] { engine_.tend(relay_.node().status()); });
     put_up_with([&] { tend_marks(now); });
+    put_up_with([&] { tend_rights(); });
+    put_up_with([&] { probe_.tend(engine_.durable()); });
   }
 }
 
@@ -260,6 +274,7 @@ HostReport Service::report() {
   report.name = options_.relay.name;
   report.address = options_.relay.address;
   report.quorum = enrolment_.has_value();
+  observer_.list_weaknesses(observer_.condition(mode_, probe_.failure()), report);
   if (!last_trouble_.empty() && steady_now() - trouble_at_ < trouble_lasts)
     report.problems.push_back(last_trouble_);
   if (enrolment_ && relay_.record() == nullptr)

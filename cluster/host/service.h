@@ -2,6 +2,7 @@
 #pragma once
 
 #include "host/desk.h"
+#include "host/disk_probe.h"
 #include "host/enrolment.h"
 #include "host/observer.h"
 #include "host/spare_process.h"
@@ -40,6 +41,7 @@ class Service {
   void enrol_if_due(Time now);
   void yield_to_a_later_primary();
   bool outranks(const Greeting& rival);
+  void tend_rights();
   void tend_marks(Time now);
   std::string answer(const std::string& request, bool is_trusted);
   HostReport report();
@@ -54,6 +56,8 @@ class Service {
   Desk desk_;
   Observer observer_;
   SpareProcess spare_;
+  DiskProbe probe_{home_};
+  uint32_t mode_ = 0;           // as in Condition
   std::mutex mutex_;            // for all of this object, while `run` runs
   std::exception_ptr failure_;  // of the thread that watches the engine
   Time enrol_at_{};

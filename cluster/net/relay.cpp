@@ -110,6 +110,32 @@ void Relay::ring() {
   if (eventfd_write(bell_.number(), 1) != 0) refuse_with_errno("wake the relay");
 }
 
+void Relay::share(Condition own) {
+  const bool is_news = own != condition_;
+  condition_ = std::move(own);
+  Hints hints;
+  if (condition_.disk_fails) hints.failing_disks.insert(options_.name);
+  for (Link& link : links_) {
+    if (!link.has_greeted || link.is_closed) continue;
+    if (is_news) send_condition(link);
+    if (link.condition && link.condition->disk_fails) hints.failing_disks.insert(link.peer);
+    hints.has_old_peer |= link.connection.stream().peer_is_old();
+  }
+  if (elected_) elected_->take_hints(std::move(hints));
+}
+
+void Relay::send_condition(Link& link) const {
+  if (!link.connection.stream().peer_is_old()) link.connection.send(condition_);
+}
+
+std::map<Name, Condition> Relay::conditions() const {
+  std::map<Name, Condition> found;
+  for (const Link& link : links_) {
+    if (link.condition && !link.is_closed) found[link.peer] = *link.condition;
+  }
+  return found;
+}
+
 void Relay::link_to_spare(Descriptor socket) {
   add_link(std::move(socket), spare_of(options_.name), {});
   attempt(links_.back(), [&] { read(links_.back()); });  // which begins the handshake
@@ -243,7 +269,11 @@ void Relay::read(Link& link) {
     if (!message) break;
     if (const auto* refusal = std::get_if<Refusal>(&*message)) link.refusal = refusal->cause;
     if (std::holds_alternative<Append>(*message)) link.refusal.clear();
-    participant_->receive(link.peer, *message, steady_now());
+    if (const auto* condition = std::get_if<Condition>(&*message)) {
+      link.condition = *condition;
+    } else {
+      participant_->receive(link.peer, *message, steady_now());
+    }
   }
   if (link.connection.stream().bytes_arrived() != arrived_before) participant_->hear(link.peer, steady_now());
 }
@@ -286,6 +316,8 @@ void Relay::admit(Link& link, const Greeting& theirs) {
   if (earlier != nullptr) close(*earlier);
   link.peer = theirs.from;
   link.has_greeted = true;
+  if (link.connection.stream().peer_is_old()) link.condition.emplace();
+  send_condition(link);
   failures_.erase(link.address);
   participant_->connected(link.peer, steady_now());
 }

@@ -60,6 +60,12 @@ class Relay {
   // The greeting of another host that the operator has made the primary, while this one is that too.
   std::optional<Greeting> take_rival() { return std::exchange(rival_, std::nullopt); }
 
+  // Tells every peer of this host's condition, and the node what follows from all of them.
+  void share(Condition own);
+  // Of each peer that has told its own. One of release 0.6 tells none, and passes for sound and private.
+  std::map<Name, Condition> conditions() const;
+  bool listens_to(const Name& peer) const { return elected_ && elected_->listens_to(peer); }
+
   void link_to_spare(Descriptor socket);
   bool has_its_relay() const { return !std::ranges::all_of(links_, &Link::was_dialled); }
 
@@ -86,6 +92,7 @@ class Relay {
     bool is_ready = true;
     bool has_more = false;  // that may have been read from the socket already
     bool is_closed = false;
+    std::optional<Condition> condition{};
   };
 
   bool leads_alone() const { return fixed_ && fixed_->leads(); }
@@ -100,6 +107,7 @@ class Relay {
   void read(Link& link);
   bool is_of_our_kind(const Link& link, const Greeting& theirs);
   void admit(Link& link, const Greeting& theirs);
+  void send_condition(Link& link) const;
   void carry_out(const Output& output);
   Link* link_to(const Name& peer);
   void attempt(Link& link, const std::function<void()>& work);
@@ -121,6 +129,7 @@ class Relay {
   std::optional<Greeting> invitation_;
   std::optional<Greeting> rival_;
   std::map<Name, Time> shunned_until_;
+  Condition condition_;
   Dialer dialer_;
   std::list<Link> links_;
   std::map<std::string, std::string> failures_;

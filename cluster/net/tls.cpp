@@ -6,7 +6,9 @@
 #include <openssl/ssl.h>
 #include <unistd.h>
 
-#include "platform/path.h"
+#include <algorithm>
+
+#include "platform/output.h"
 
 namespace wharf::cluster {
 namespace {
@@ -14,6 +16,8 @@ namespace {
 constexpr std::array<unsigned char, 5> key_identity{'w', 'h', 'a', 'r', 'f'};
 constexpr const char* cipher_name = "TLS_AES_128_GCM_SHA256";
 constexpr std::array<unsigned char, 2> cipher_id{0x13, 0x01};
+// Relays name this in the handshake if they know Condition. Those of release 0.6 pass over it.
+constexpr std::array<unsigned char, 8> extension{7, 'w', 'h', 'a', 'r', 'f', '/', '7'};
 constexpr size_t key_digits = 2 * sizeof(Key);
 
 Refused tls_failure() {
@@ -61,22 +65,36 @@ int find_key(SSL* ssl, const unsigned char* /*identity*/, size_t /*size*/, SSL_S
   return give_key(ssl, session);
 }
 
+int accept_extension(SSL* /*ssl*/, const unsigned char** chosen, unsigned char* size,
+                     const unsigned char* offered, unsigned int offered_size, void* /*given*/) {
+  const unsigned char* end = offered + offered_size;
+  if (std::search(offered, end, extension.begin(), extension.end()) == end) return SSL_TLSEXT_ERR_NOACK;
+  *chosen = &extension[1];
+  *size = extension[0];
+  return SSL_TLSEXT_ERR_OK;
+}
+
 }  // namespace
 
-void create_key_file(const std::string& path) {
+void create_key_file(const std::string& path) try {
   Key key;
   std::array<char, key_digits + 1> line{};
   require(RAND_priv_bytes(key.data(), sizeof key) == 1 &&
           OPENSSL_buf2hexstr_ex(line.data(), line.size(), nullptr, key.data(), key.size(), '\0') == 1);
   line.back() = '\n';
-  const std::string attempt = "create the key file " + path;
-  const Descriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600), attempt);
-  errno = ENOSPC;  // what a short write means
-  if (write(file.number(), line.data(), line.size()) != std::ssize(line) || fsync(file.number()) != 0) {
-    unlink(path.c_str());  // or the next attempt would be refused, and told to use this key
-    refuse_with_errno(attempt);
+  const platform::Path place = platform::resolve_output(path);
+  const std::optional<platform::File> file = platform::File::create_for(place, place, {});
+  if (!file) fail(Errc::invalid_argument, path, "File exists");
+  try {
+    file->write(0, line);
+    file->sync();
+  } catch (const Error&) {
+    platform::remove_file(place);  // or the next attempt would be refused, and told to use this key
+    throw;
   }
-  platform::sync_directory_of(path);
+  file->sync_directory(place);
+} catch (const Error& error) {
+  throw Refused(std::string("cannot create the key file ") + error.what());
 }
 
 Key read_key_file(const std::string& path) {
@@ -99,6 +117,8 @@ TlsContext::TlsContext(const Key& key) : key_(key), context_(SSL_CTX_new(TLS_met
   require(context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
           SSL_CTX_set_ciphersuites(context, cipher_name) == 1 && SSL_CTX_set_num_tickets(context, 0) == 1 &&
           SSL_CTX_set_app_data(context, &key_) == 1);
+  require(SSL_CTX_set_alpn_protos(context, extension.data(), extension.size()) == 0);
+  SSL_CTX_set_alpn_select_cb(context, accept_extension, nullptr);
   SSL_CTX_set_psk_use_session_callback(context, offer_key);
   SSL_CTX_set_psk_find_session_callback(context, find_key);
   // Frames carry their lengths, so a cut stream needs no alert to be noticed.
@@ -131,6 +151,13 @@ size_t TlsStream::write(std::string_view bytes) {
   write_awaits_room_ = outcome == SSL_ERROR_WANT_WRITE;
   if (outcome == SSL_ERROR_ZERO_RETURN) throw Refused("it closed the connection");
   return moved;
+}
+
+bool TlsStream::peer_is_old() const {
+  const unsigned char* chosen = nullptr;
+  unsigned int size = 0;
+  SSL_get0_alpn_selected(ssl_.get(), &chosen, &size);
+  return size == 0;
 }
 
 uint64_t TlsStream::bytes_arrived() const {

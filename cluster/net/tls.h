@@ -47,6 +47,7 @@ class TlsStream {
   // After a short write, the next must start with the bytes that were left.
   size_t write(std::string_view bytes);
 
+  bool peer_is_old() const;        // after the handshake: it is of release 0.6 or earlier
   uint64_t bytes_arrived() const;  // including those of a record that is not yet whole
   int descriptor() const { return socket_.number(); }
   // Whether a call is held up by a socket that is full, or not yet connected.

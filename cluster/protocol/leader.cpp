@@ -27,9 +27,13 @@ void Leader::receive(const Context& context, const Name& from, const Ack& ack, L
   }
   await_round(standby.reads, ack.read_ticket);
   if (standby.ack && ack.round < standby.ack->round) return;
+  if (!standby.ack || ack.synced != standby.ack->synced || standby.ack->synced == standby.ack->matched.number)
+    standby.synced_at = context.now;
+  standby.is_fit = ack.sure && ack.synced >= first_.number &&
+                   context.now - standby.synced_at < 2 * context.settings.silence;
   if (std::exchange(standby.ack, ack) == ack) links.keep_alive(context, from);
   standby.heard_at = context.now;
-  if (ack.sure) ready_at_[from] = context.now;
+  if (standby.is_fit) ready_at_[from] = context.now;
 
   std::deque<Batch>& in_flight = standby.in_flight;
   for (; !in_flight.empty() && in_flight.front().last <= ack.matched.number; in_flight.pop_front()) {
@@ -69,8 +73,7 @@ bool Leader::quorum_has_first(const Context& context) const {
 }
 
 bool Leader::is_ready(const Context& context, const Name& name) const {
-  const Ack* ack = recent_ack(context, name);
-  return name == context.self || (ack != nullptr && ack->sure);
+  return name == context.self || (recent_ack(context, name) != nullptr && standbys_.at(name).is_fit);
 }
 
 Time Leader::absence_of(const Context& context, const Name& name) const {
@@ -90,7 +93,9 @@ void Leader::describe(const Engine& engine, Status& status) const {
   for (const auto& [name, standby] : standbys_) {
     if (standby.has_parted) found[name] = {.has_parted = true};
     if (standby.ack)
-      found[name] = {.synced = standby.ack->synced, .needs_copy = standby.sent.number < engine.kept().number};
+      found[name] = {.synced = standby.ack->synced,
+                     .needs_copy = standby.sent.number < engine.kept().number,
+                     .is_ready = standby.is_fit};
   }
 }
 

@@ -33,7 +33,7 @@ class Leader {
   // When it last heard from a quorum, had a disk that kept up, and was open or still sending the log that it began with.
   Time healthy_at() const { return healthy_at_; }
 
-  // Whether a node is sure and answers, so that it would count in an election.
+  // Whether a node is sure, answers and syncs, so that it would count in an election.
   bool is_ready(const Context& context, const Name& name) const;
   // For how long it has not been ready.
   Time absence_of(const Context& context, const Name& name) const;
@@ -52,6 +52,8 @@ class Leader {
   struct Standby {
     std::optional<Ack> ack;  // the newest
     Time heard_at{};
+    Time synced_at{};     // when its disk last made progress, or had nothing to do
+    bool is_fit = false;  // that was lately, and it is sure and has synced this epoch's first commit
     bool has_parted = false;
     Point sent;
     Time sent_at{};

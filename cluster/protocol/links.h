@@ -25,6 +25,7 @@ class Links {
 
   // Returns a beat that stands for this moment, and asks every peer for an echo.
   uint64_t mark() { return marked_ = ++beat_; }
+  uint64_t last_mark() const { return marked_; }
   bool is_proven(uint64_t beat) const { return beat <= proven_; }
   void trust_until(uint64_t beat) { proven_ = beat; }
   void trust_all() { proven_ = beat_; }

@@ -25,11 +25,16 @@ Names wanted_voters(const Context& context, const Record& record, const Leader& 
 
 }  // namespace
 
-std::optional<Plan> plan_election(const Context& context, const Record& record, const Leader& leader) {
+std::optional<Plan> plan_election(const Context& context, const Record& record, const Leader& leader,
+                                  const Hints& hints) {
   Plan plan{context.self, wanted_voters(context, record, leader)};
   const auto is_ready = [&](const Name& name) { return leader.is_ready(context, name); };
+  const auto is_sound = [&](const Name& name) {
+    return is_ready(name) && !hints.failing_disks.contains(name);
+  };
   const auto can_lead = [&](const Name& name) {
-    return plan.voters.contains(name) && record.voters.contains(name) && is_ready(name);
+    return plan.voters.contains(name) && record.voters.contains(name) && is_ready(name) &&
+           (is_sound(name) || !most_of(plan.voters, is_sound));
   };
   if (can_lead(record.preferred)) {
     plan.primary = record.preferred;

@@ -6,6 +6,12 @@
 
 namespace wharf::cluster {
 
+// What a relay knows of the hosts besides the protocol. No safety rests on it.
+struct Hints {
+  Names failing_disks;
+  bool has_old_peer = false;  // of release 0.6, which cannot read a record that lists removed hosts
+};
+
 // The election that the primary wants.
 struct Plan {
   Name primary;
@@ -13,6 +19,7 @@ struct Plan {
 };
 
 // None if nothing is to change, or if that election might not succeed.
-std::optional<Plan> plan_election(const Context& context, const Record& record, const Leader& leader);
+std::optional<Plan> plan_election(const Context& context, const Record& record, const Leader& leader,
+                                  const Hints& hints);
 
 }  // namespace wharf::cluster

@@ -97,12 +97,22 @@ struct Commission {
   uint64_t session = 0;
   Point first;  // the epoch's first commit
   std::vector<Voter> voters;
-  uint64_t proven = 0;  // a beat of the spare's
+  uint64_t proven = 0;   // a beat of the spare's
+  uint64_t awaited = 0;  // a beat of the relay's, which the spare echoes once it has proven a later one
 
   bool operator==(const Commission&) const = default;
 };
 
-using Message = std::variant<Pulse, Append, Ack, WantCopy, Copy, Refusal, Commission, WantPages>;
+// What a relay tells its peers of its host, whenever that changes. No state machine sees it.
+struct Condition {
+  uint32_t mode = 0;  // of its main file
+  bool disk_fails = false;
+  std::vector<std::string> weaknesses;  // for which it might not outlast another host. Each follows "'NAME' "
+
+  bool operator==(const Condition&) const = default;
+};
+
+using Message = std::variant<Pulse, Append, Ack, WantCopy, Copy, Refusal, Commission, WantPages, Condition>;
 
 // A spare goes by its host's name and an ending that no member's can have.
 inline Name spare_of(const Name& host) {

@@ -76,6 +76,7 @@ Status Node::status() const {
                 .sure = session_.sure,
                 .trouble = session_.parted.value_or(complaint_),
                 .has_parted = session_.parted.has_value()};
+  status.reaches_etcd = !etcd_has_failed_;
   if (session_.leader) {
     session_.leader->describe(*engine_, status);
   } else if (session_.follower) {
@@ -139,7 +140,8 @@ void Node::commission_spare(const Context& context, const Pulse& pulse) {
   end_spare_if_outdated();
   Commission commission;
   if (const auto& leader = session_.leader; leader && leader->is_open()) {
-    commission = {.session = session_.id, .first = leader->first()};
+    if (pulse.stance.session == session_.id && !links_.is_proven(pulse.echo)) links_.trust_until(pulse.echo);
+    commission = {.session = session_.id, .first = leader->first(), .awaited = links_.last_mark()};
     if (links_.is_proven(beat_after_spares_)) commission.proven = spares_beat_;
     for (const Name& name : leader->voters()) {
       const uint64_t session = spares_sessions_[name] = links_.newest_session(name);
@@ -185,11 +187,14 @@ void Node::check_links(const Context& context) {
     }
   }
   if (session_.id == 0) return;
-  if (is_only_voter()) {
-    links_.trust_all();
-  } else if (!links_.trusts_any()) {
+  if (is_only_voter()) return links_.trust_all();
+  auto& since = session_.unlinked_since;
+  if (links_.trusts_any()) return since.reset();
+  // Its spare's links may have outlasted a pause, and can then prove the new ones. A new session would need etcd.
+  if (!since) since = context.now;
+  const bool has_spare = session_.leader && session_.leader->is_open() && spares_beat_ != 0;
+  if (!has_spare || context.now - *since >= settings_.silence)
     end_session(context, "it has lost all its links");
-  }
 }
 
 void Node::learn(const Context& context, const StoredRecord& stored) {
@@ -255,7 +260,7 @@ void Node::lead(const Context& context) {
   if (!leader->is_open()) return;
 
   // An heir wins only with the whole log, so writes stop for it, but not for longer than a failover would take.
-  session_.plan = plan_election(context, record(), *leader);
+  session_.plan = plan_election(context, record(), *leader, hints_);
   auto& since = session_.handing_over_since;
   if (!session_.plan || session_.plan->primary == name_) {
     since.reset();

@@ -22,6 +22,8 @@ class Node final : public LinkedNode {
 
   [[nodiscard]] Output step(Time now) override;
 
+  void take_hints(Hints hints) { hints_ = std::move(hints); }
+
   Status status() const override;
   // The missing links that are this host's to make: those to the members whose names come after its own.
   Names peers_to_dial() const;
@@ -48,6 +50,7 @@ class Node final : public LinkedNode {
     std::optional<std::string> parted;       // what this epoch's primary said, if it refuses this history
     std::optional<Plan> plan;
     std::optional<Time> handing_over_since;
+    std::optional<Time> unlinked_since;
   };
 
   void dispatch(const Context& context, const Name& peer, const Message& message) override;
@@ -78,11 +81,14 @@ class Node final : public LinkedNode {
   std::optional<Record> propose_as_leader(const Context& context, const Leader& leader) const;
   std::optional<Record> propose_as_voter(const Context& context) const;
   bool may_report() const;
+  Names reached() const;
+  std::optional<Names> with_majority(Names voters, const Names& present) const;
   bool has_forked() const;
   bool may_take_office(Time now) const;
   bool wants_new_epoch(Time now) const;
 
   Session session_;
+  Hints hints_;
   bool has_had_session_ = false;  // since when it may hear of an epoch sooner from a peer than from etcd
   bool has_history_ = false;
   Writes writes_ = Writes::forbidden;

@@ -58,8 +58,12 @@ std::optional<Record> Node::propose_as_leader(const Context& context, const Lead
   const auto has_left = [&](const auto& each) {
     return each.second.duty == Duty::leave && !record().voters.contains(each.first);
   };
-  if (std::ranges::any_of(record().members, has_left))
-    return changed(record(), [&](Record& next) { std::erase_if(next.members, has_left); });
+  if (const auto gone = std::ranges::find_if(record().members, has_left); gone != record().members.end()) {
+    return changed(record(), [&](Record& next) {
+      next.members.erase(gone->first);
+      if (!hints_.has_old_peer) next.removed.insert(gone->first);
+    });
+  }
 
   const auto& plan = session_.plan;
   if (!plan) return std::nullopt;
@@ -82,7 +86,12 @@ std::optional<Record> Node::propose_as_voter(const Context& context) const {
     withdrawn.members.at(name_).vouched = false;
     if (withdrawn != record()) return withdrawn;
   } else if (may_take_office(context.now)) {
-    return changed(record(), [&](Record& next) { next.name_primary(name_); });
+    Names answering = reached();  // the link to a dead primary may not have timed out yet
+    std::erase_if(answering, [&](const Name& name) { return links_.is_pulse_overdue(context, name); });
+    return changed(record(), [&](Record& next) {
+      next.name_primary(name_);
+      next.next_voters = with_majority(next.next_voters, answering).value_or(next.next_voters);
+    });
   }
   if (!wants_new_epoch(context.now)) return std::nullopt;
   Record next = with_new_epoch(record());
@@ -95,7 +104,25 @@ bool Node::may_report() const {
   if (!record().primary.empty() || record().reports.contains(name_)) return false;
   if (engine_->durable() < engine_->last().number) return false;
   // A node on the small side of a partition could win every election, and open none.
-  return most_of(record().voters, [&](const Name& name) { return name == name_ || links_.is_usable(name); });
+  return with_majority(record().voters, reached()).has_value();
+}
+
+Names Node::reached() const {
+  Names names{name_};
+  for (const auto& [name, member] : record().members) {
+    if (links_.is_usable(name)) names.insert(name);
+  }
+  return names;
+}
+
+// Those voters, if most are among `present`. Failing that, they and the present members that may vote, if that makes it so.
+std::optional<Names> Node::with_majority(Names voters, const Names& present) const {
+  const auto is_present = [&](const Name& name) { return present.contains(name); };
+  if (most_of(voters, is_present)) return voters;
+  for (const Name& name : present) {
+    if (record().members.at(name).duty == Duty::vote) voters.insert(name);
+  }
+  return most_of(voters, is_present) ? std::optional(voters) : std::nullopt;
 }
 
 // Whether this was the primary, was restored with its memory, and then reused numbers. It can have sent none of
@@ -122,11 +149,12 @@ bool Node::wants_new_epoch(Time now) const {
   if (record().primary == name_) return true;  // in an earlier session
   // An election that only lacks reports would gain nothing from starting again.
   if (!is_restless(now) || (record().primary.empty() && record().winners().empty())) return false;
-  return most_of(record().voters, [&](const Name& name) {
-    if (name == name_) return true;
-    return links_.is_usable(name) && links_.stance_of(name).restless &&
-           links_.stance_of(name).promise == session_.promise;
+  Names restless = reached();
+  std::erase_if(restless, [&](const Name& name) {
+    return name != name_ &&
+           (!links_.stance_of(name).restless || links_.stance_of(name).promise != session_.promise);
   });
+  return with_majority(record().voters, restless).has_value();
 }
 
 }  // namespace wharf::cluster

@@ -25,8 +25,8 @@ void check_another_may_vote(const Record& record, const Name& name) {
     throw Refused("'" + name + "' is the last member that may vote; add another first");
 }
 
-// The reports of all the voters include a whole quorum, of which somebody has not forgotten. Failing that, sure
-// reports from a majority include one from every quorum.
+// The reports of all the voters include a whole quorum, of which somebody has not forgotten. Failing that, the sure
+// ones count if the other voters are no quorum. So of two voters one is enough, and of four, two.
 Names counted_reports(const Record& record) {
   Names all;
   Names sure;
@@ -38,7 +38,7 @@ Names counted_reports(const Record& record) {
   }
   const size_t majority = majority_of(record.voters.size());
   if (all == record.voters && empty < majority) return all;
-  if (sure.size() >= majority) return sure;
+  if (record.voters.size() - sure.size() < majority) return sure;
   return {};
 }
 
@@ -116,7 +116,6 @@ void Record::remove(const Name& name) {
   Member& member = member_of(*this, name);
   check_another_may_vote(*this, name);
   member.duty = Duty::leave;
-  removed.insert(name);
   if (preferred == name) preferred.clear();
 }
 

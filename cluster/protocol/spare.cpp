@@ -66,6 +66,7 @@ void Spare::take(const Context& context, const Commission& commission) {
     if (leader_) leader_->forget(peer);  // the relay goes on from here
     if (is_new) hang_up(peer);           // a link serves one session
   }
+  if (commission.awaited != commission_.awaited) beat_after_relays_ = links_.mark();
   commission_ = commission;
   for (const Voter& voter : commission.voters) links_.learn_session(voter.name, voter.session);
   if (!links_.is_proven(commission.proven)) links_.trust_until(commission.proven);
@@ -104,7 +105,9 @@ void Spare::ask_relay(const Context& context) {
   const bool is_busy = context.now < busy_until_;
   if (is_busy) output_.step_within = quick_look_gap;
   if (asked_at_ || context.now - answered_at_ < (is_busy ? quick_look_gap : settings_.heartbeat)) return;
-  context.send(host_, Pulse{.beat = awaited_beat_});
+  context.send(host_, Pulse{.beat = awaited_beat_,
+                            .echo = links_.is_proven(beat_after_relays_) ? commission_.awaited : 0,
+                            .stance = {.session = commission_.session}});
   asked_at_ = context.now;
 }
 

@@ -9,6 +9,7 @@
 // 2. It sends only what it has read before it saw the epoch still taking writes. The relay forbids those before it
 //    promises a later epoch, so until then this host counts in the majority that answers a round.
 // 3. It trusts a link only once the relay has proven that the machine has not been restored since (protocol/links.h).
+//    It gives the relay the same proof, for when a pause has cost that all its links.
 #pragma once
 
 #include "protocol/leader.h"
@@ -46,6 +47,7 @@ class Spare final : public Participant {
   Output output_;
   Links links_;
   uint64_t awaited_beat_ = 0;  // from after the opening of its last link
+  uint64_t beat_after_relays_ = 0;
   Commission commission_;
   std::optional<Leader> leader_;
   std::optional<Time> asked_at_;  // if the relay has yet to answer

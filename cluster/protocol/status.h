@@ -22,6 +22,7 @@ struct StandbyStatus {
   uint64_t synced = 0;
   bool needs_copy = false;
   bool has_parted = false;
+  bool is_ready = false;  // as in Leader
 };
 
 struct Status {
@@ -30,6 +31,8 @@ struct Status {
   uint64_t promise = 0;
   bool sure = false;
   std::string trouble;  // its last complaint, while that may still hold
+
+  bool reaches_etcd = true;
 
   // Of a standby.
   Name primary;

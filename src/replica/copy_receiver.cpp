@@ -4,6 +4,7 @@
 #include "checkpoint/room.h"
 #include "files/file_header.h"
 #include "platform/output.h"
+#include "replica/private_file.h"
 #include "tree/leaks.h"
 #include "tree/page_use.h"
 
@@ -21,15 +22,8 @@ constexpr uint64_t progress_seed = 1;  // raised when the file changes, so that 
   fail(Errc::corrupt, "a part of the copy is damaged", how);
 }
 
-// `model` gives its rights to a new file.
-File open_or_create(const std::string& path, const File* model) {
-  std::optional<File> file = File::open(path, Access::create, model);
-  if (!file) fail(Errc::io, path, "its directory was removed; start the relay again");
-  return std::move(*file);
-}
-
-std::unique_ptr<PacedWriter> open_paced(const std::string& path, const File* model) {
-  File file = open_or_create(path, model);
+std::unique_ptr<PacedWriter> open_paced(const std::string& path) {
+  File file = open_private_file(path);
   return PacedWriter::create(std::move(file), File::open(path, Access::read));
 }
 
@@ -100,11 +94,11 @@ bool CopyReceiver::resume() {
 }
 
 void CopyReceiver::open_files(std::span<const Part> images) {
-  spool_ = open_paced(path_of("spool"), pager_ == nullptr ? nullptr : &pager_->files().main());
+  spool_ = open_paced(path_of("spool"));
   saved_at_ = platform::now();
   if (pager_ != nullptr) return;
   const Grid grid(source().page_bytes, source().segment_bytes);
-  main_ = open_paced(path_of("main"), nullptr);
+  main_ = open_paced(path_of("main"));
   whole_.emplace(main_->file(), std::bind_front(&PacedWriter::write, main_.get()), grid, images);
   stored_end_ = grid.first_page(images.size());
 }
@@ -212,7 +206,7 @@ void CopyReceiver::save() {
   }
   spool_->sync();
   seal(bytes.span(), progress_seed);
-  const File file = open_or_create(path_of("progress.new"), &spool_->file());
+  const File file = open_private_file(path_of("progress.new"));
   file.truncate(0);
   file.write(0, bytes.span());
   file.sync();
@@ -256,8 +250,9 @@ void CopyReceiver::install_into(Replica& replica) {
 }
 
 // It changes images that the note lists, so the note goes first. A crash from here on costs the copy.
-void CopyReceiver::install_as(const platform::Path& path, Confirming confirming) {
-  const File note = open_or_create(path_of("progress"), nullptr);
+void CopyReceiver::install_as(const platform::Path& path, Confirming confirming,
+                              const GiveRights& give_rights) {
+  const File note = open_private_file(path_of("progress"));
   note.truncate(0);
   note.sync();
   WholeFile& whole = whole_.value();
@@ -276,6 +271,7 @@ void CopyReceiver::install_as(const platform::Path& path, Confirming confirming)
                    .node = standby_record(from.point.place.epoch, from.point.place.digest,
                                           confirming == Confirming::by_quorum)});
   allocate_first_reserve(file);
+  if (give_rights) give_rights(file.path());
   main_->sync();
   reached("copy.before_rename");
   if (platform::size_of(path) == 0)  // which nobody may fill, since the relay has claimed the name

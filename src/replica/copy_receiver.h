@@ -14,6 +14,9 @@
 
 namespace wharf::replica {
 
+// A first copy is private until this is called with its path, just before it gets the database's name.
+using GiveRights = std::function<void(const std::string& path)>;
+
 // For one thread at a time. After any call has thrown, make another.
 class CopyReceiver {
  public:
@@ -33,8 +36,8 @@ class CopyReceiver {
   bool take(PageId first, ByteSpan part);
 
   // These are for a whole copy, which is durable.
-  void install_as(const platform::Path& path,
-                  Confirming confirming);  // a first copy, under a name that must be free
+  void install_as(const platform::Path& path, Confirming confirming,
+                  const GiveRights& give_rights = {});  // a first copy, under a name that must be free
   // Snapshots that are open go on. New ones wait until it ends, even after a crash, so then call it again.
   void install_into(Replica& replica);
 

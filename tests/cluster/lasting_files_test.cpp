@@ -24,6 +24,10 @@ extern "C" int fsync(int fd) {
   return static_cast<int>(syscall(SYS_fsync, fd));
 }
 
+extern "C" int fdatasync(int fildes) {
+  return fsync(fildes);
+}
+
 namespace wharf::cluster::test {
 namespace {
 
@@ -53,7 +57,7 @@ TEST_F(LastingFiles, AKeyFileThatCannotBeWrittenDoesNotKeepItsName) {
     std::signal(SIGXFSZ, SIG_IGN);
     const rlimit ten_bytes{10, 10};
     setrlimit(RLIMIT_FSIZE, &ten_bytes);
-    _exit(refusal_of([&] { create_key_file(key_); }).ends_with("No space left on device") ? 0 : 1);
+    _exit(refusal_of([&] { create_key_file(key_); }).find("File too large") != std::string::npos ? 0 : 1);
   });
   child.join();
   EXPECT_TRUE(child.has_succeeded());

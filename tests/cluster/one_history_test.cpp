@@ -160,7 +160,7 @@ TEST_F(OneHistory, FilesFromJustBeforeInitAreComparedPageByPage) {
   a_.await_status(1, "role      primary");
   b_.relay_options = {"--etcd", etcd_.value().options().endpoints.front()};
   b_.start();
-  b_.await_status(0, "voters    a, b");
+  b_.await_status(1, "voters    a, b");
   EXPECT_GE(a_.times_logged("a copy of every page"), 1U);
 }
 
@@ -264,6 +264,50 @@ TEST_F(OneHistory, TheMarkOfAnEmptiedFoldersOwnerCountsForOtherUsers) {
   write_outer_marks(platform::File::open(a_.path(), platform::Access::read).value(), 1, true);
   a_.remove_database();
   EXPECT_EQ(error_of_a_write(a_), Errc::not_found);
+}
+
+TEST_F(OneHistory, EveryStatusTellsOfADiskThatTakesNoWritesAndThePrimaryMovesOffIt) {
+  init_quorum();
+  start_all("voters    a, b, c");
+  a_.expect_command({"switch", "--to", "a"}, 0, "");
+  await("the probe's name to be taken", [&] {
+    std::error_code error;
+    fs::remove(a_.home() + "/probe");
+    return fs::create_directory(a_.home() + "/probe", error);
+  });
+  b_.await_status(1, "'a' has a disk that takes no writes");
+  a_.await_status(1, "role      standby");
+}
+
+TEST_F(OneHistory, AStandbysStatusTellsOfAVoterThatItCannotReach) {
+  init_quorum();
+  start_all("voters    a, b, c");
+  b_.stop();
+  c_.await_status(1, "this host is not linked to 'b'");
+  a_.await_status(1, "'c' is not linked to 'b'");
+}
+
+TEST_F(OneHistory, AFirstCopyAndTheRelaysFilesAreNoMoreOpenThanThePrimarysDatabase) {
+  const mode_t before = umask(022);
+  ASSERT_EQ(chmod(a_.path().c_str(), 0640), 0);
+  a_.expect_command({"init", "--lagging", "--key-out", key_}, 0, "");
+  start_all("following");
+  umask(before);
+  EXPECT_EQ(fs::status(b_.path()).permissions(), fs::perms(0640));
+  for (const fs::directory_entry& entry : fs::directory_iterator(a_.home())) {
+    std::error_code error;  // since a note may be renamed meanwhile
+    const fs::perms rights = entry.status(error).permissions();
+    EXPECT_TRUE(error || (rights & fs::perms::others_all) == fs::perms::none) << entry;
+  }
+}
+
+TEST_F(OneHistory, RootWritesNoKeyThroughAUsersLink) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root can give files away";
+  const std::string link = directory_.file("link");
+  fs::create_directory_symlink(folder_of(b_), link);
+  ASSERT_EQ(lchown(link.c_str(), 4321, 4321), 0);
+  a_.expect_command({"init", "--lagging", "--key-out", link + "/key"}, 2, "cannot create the key file");
+  EXPECT_FALSE(fs::exists(folder_of(b_) / "key"));
 }
 
 }  // namespace

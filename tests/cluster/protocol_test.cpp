@@ -275,6 +275,53 @@ TEST_F(Protocol, ALongDeadVoterIsNotNeededAfterARestartAndVotesAgainOnItsReturn)
   EXPECT_EQ(world.record().voters.size(), 3U);
 }
 
+TEST_F(Protocol, ASureOneOfTwoVotersGoesOnWithAMemberThatHasReturned) {
+  c.disk_is_stalled = true;
+  ASSERT_TRUE(commits(a));
+  world.run_for(8s);
+  ASSERT_EQ(world.record().voters, (Names{"a", "b"}));  // since c syncs nothing
+  world.cut_power(a);
+  c.disk_is_stalled = false;
+  ASSERT_TRUE(elects(2s));
+  EXPECT_TRUE(commits(b));
+}
+
+TEST_F(Protocol, AnUnsureOneOfTwoVotersGoesOnOnlyIfTheOperatorVouchesForIt) {
+  world.cut_power(c);
+  world.run_for(6s);
+  world.cut_power(b);
+  world.run_for(3s);
+  world.start(c);
+  EXPECT_FALSE(elects());
+  world.edit_record([](Record& record) { record.vouch_for("a"); });
+  ASSERT_TRUE(elects());
+  EXPECT_TRUE(commits(a));
+}
+
+TEST_F(Protocol, ARelayThatWakesKeepsItsSessionByItsSparesLinksAndSoNeedsNoEtcd) {
+  world.run_for(500ms);
+  for (auto& [name, host] : world.hosts) host.reaches_etcd = false;
+  a.paused_alone = {"a"};
+  world.run_for(3s);
+  world.resume(a);
+  expect_all_level();
+}
+
+TEST_F(Protocol, APrimaryWhoseDiskFailsHandsOverIfMostDisksAreSound) {
+  a.node.value().take_hints({.failing_disks = {"a", "b"}});
+  EXPECT_FALSE(elects());
+  a.node.value().take_hints({.failing_disks = {"a"}});
+  ASSERT_TRUE(elects());
+  EXPECT_TRUE(commits(b));
+}
+
+TEST_F(Protocol, ARemovalLeavesTheRecordReadableForAnOldPeer) {
+  a.node.value().take_hints({.has_old_peer = true});
+  world.edit_record([](Record& record) { record.remove("c"); });
+  ASSERT_TRUE(world.run_until([&] { return !world.record().members.contains("c"); }));
+  EXPECT_TRUE(world.record().removed.empty());
+}
+
 TEST_F(Protocol, NothingFallsBackToALocalCommit) {
   world.cut_power(c);
   world.run_for(20s);
@@ -392,6 +439,15 @@ class FiveVoters : public Protocol {
  protected:
   FiveVoters() : Protocol(5) {}
 };
+
+TEST_F(FiveVoters, TwoDeathsAndThenARestartStopNothing) {
+  for (const char* name : {"d", "e"}) world.cut_power(world.hosts.at(name));
+  world.run_for(15s);
+  world.kill(a);
+  world.start(a);
+  ASSERT_TRUE(elects(2s));
+  EXPECT_TRUE(commits(*world.primary()));
+}
 
 TEST_F(FiveVoters, TheLargerSideOfAPartitionElectsThoughBothReachEtcd) {
   a.deaf_to = b.deaf_to = {"c", "d", "e"};

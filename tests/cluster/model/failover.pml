@@ -134,9 +134,9 @@ inline follow(i, e) {  /* one message from epoch e's primary: one that shows a f
 }
 #define hears(i, e) (linked(i) && w[e].voters != 0 && (n[i].promise <= e || bug(NO_FENCE)) && !leads(i, e))
 
-/* The reports that count are all of them once every voter has reported, and until then the sure ones if they are a majority. */
-#define by_majority (most(sure_reports, voters) || bug(ONE_REPORT_ELECTS))
-#define counted (reported == voters -> reported : (by_majority -> sure_reports : 0))
+/* The reports that count are all of them once every voter has reported, and until then the sure ones if every majority has one of them. */
+#define by_sure_ones (!most(~sure_reports, voters) || bug(ONE_REPORT_ELECTS))
+#define counted (reported == voters -> reported : (by_sure_ones -> sure_reports : 0))
 #define beats(i, d) (!(counted & only(d)) || report[i] >= report[d])
 /* While nobody is named, the log of a node that has reported is the one that it reported. */
 #define forked_from(i, d) ((reported & only(d)) && n[d].end > 0 && n[d].end <= n[i].end && \

@@ -1,0 +1,27 @@
+// Finds out whether a host's disk still stores writes. An idle database would not show that, and nor would one whose
+// programs all fail before they order a commit.
+#pragma once
+
+#include <future>
+
+#include "host/home.h"
+
+namespace wharf::cluster {
+
+class DiskProbe {
+ public:
+  explicit DiskProbe(const Home& home) : path_(home.directory() / "probe") {}
+
+  // Call it about once a second, with the last durable commit. It never waits, and writes only if that stands still.
+  void tend(uint64_t durable);
+  const std::string& failure() const { return failure_; }  // empty unless the last two probes have failed
+
+ private:
+  std::string path_;
+  std::future<std::string> probe_;
+  uint64_t durable_ = 0;
+  bool has_failed_ = false;
+  std::string failure_;
+};
+
+}  // namespace wharf::cluster
