@@ -195,9 +195,20 @@ std::string remove_member(const Target& target, const Name& name) {
 
 std::string switch_primary(const Target& target, const Name& name) {
   Etcd etcd = etcd_of(target);
-  etcd.update([&](Record& record) { record.switch_to(name); });
-  if (await_record(target, etcd, [&](const Record& record) { return is_led_by(record, name); }))
-    return "'" + name + "' is the primary.";
+  Point opened_before;
+  etcd.update([&](Record& record) {
+    record.switch_to(name);
+    opened_before = record.opened;
+  });
+  // The record goes on naming a primary that has died.
+  const auto leads = [&](const Record& record) {
+    if (!is_led_by(record, name)) return false;
+    if (record.opened != opened_before) return true;
+    const HostReport report = report_on(target, 0);
+    return report.role == "primary" ? report.name == name
+                                    : report.primary.name == name && report.primary.state != "away";
+  };
+  if (await_record(target, etcd, leads)) return "'" + name + "' is the primary.";
   etcd.update([&](Record& record) {
     if (record.preferred == name) record.preferred.clear();
   });

@@ -42,7 +42,8 @@ void Observer::look(Time now) {
   if (status.role == Role::standby && !status.has_parted) {
     seen_at_.add(own + status.lag, now);
     const Time* lacks_since = seen_at_.first_after(own);
-    complete_at_ = std::min(status.heard_at, lacks_since == nullptr ? now : *lacks_since);
+    if (age_of_commit_after(own, now))
+      complete_at_ = std::min(status.heard_at, lacks_since == nullptr ? now : *lacks_since);
     if (std::exchange(heard_at_, status.heard_at) != status.heard_at)
       engine_.note_primary(relay_.address_of(status.primary), own + status.lag);
   }
@@ -55,7 +56,9 @@ void Observer::look(Time now) {
   }
 }
 
-double Observer::age_of_commit_after(uint64_t number, Time now) const {
+// None for a commit from before this relay first looked.
+std::optional<double> Observer::age_of_commit_after(uint64_t number, Time now) const {
+  if (seen_at_.last_up_to(number) == nullptr) return std::nullopt;
   const Time* seen_at = seen_at_.first_after(number);
   return seen_at == nullptr ? 0 : seconds_in(now - *seen_at);
 }

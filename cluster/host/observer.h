@@ -24,7 +24,7 @@ class Observer {
   void list_weaknesses(const Condition& own, HostReport& report) const;
 
  private:
-  double age_of_commit_after(uint64_t number, Time now) const;
+  std::optional<double> age_of_commit_after(uint64_t number, Time now) const;
   void describe_primary(const Status& status, Time now, HostReport& report) const;
   void describe_standby(const Status& status, Time now, HostReport& report) const;
 

@@ -53,6 +53,8 @@ void judge_standby(HostReport& report, const StandbyReport& standby, const std::
     report.problems.push_back(who + " has commits that the primary lacks, and is refused");
   } else if (standby.state == "away") {
     report.problems.push_back(who + " has no link to the primary");
+  } else if (!standby.lag_seconds) {
+    report.problems.push_back(who + " lacks commits from before this relay started");
   } else if (standby.lag_seconds > lag_seconds_max) {
     report.problems.push_back(fmt::format("{} lags by more than {} s", who, lag_seconds_max));
   }

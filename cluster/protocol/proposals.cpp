@@ -87,10 +87,13 @@ std::optional<Record> Node::propose_as_voter(const Context& context) const {
     if (withdrawn != record()) return withdrawn;
   } else if (may_take_office(context.now)) {
     Names answering = reached();  // the link to a dead primary may not have timed out yet
-    std::erase_if(answering, [&](const Name& name) { return links_.is_pulse_overdue(context, name); });
+    std::erase_if(answering, [&](const Name& name) {
+      return name != name_ && context.now - links_.last_round_trip(name) > settings_.silence;
+    });
     return changed(record(), [&](Record& next) {
       next.name_primary(name_);
-      next.next_voters = with_majority(next.next_voters, answering).value_or(next.next_voters);
+      if (most_of(next.next_voters, [&](const Name& name) { return answering.contains(name); })) return;
+      next.next_voters = with_majority(next.voters, answering).value_or(next.next_voters);
     });
   }
   if (!wants_new_epoch(context.now)) return std::nullopt;

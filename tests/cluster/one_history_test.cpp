@@ -310,5 +310,14 @@ TEST_F(OneHistory, RootWritesNoKeyThroughAUsersLink) {
   EXPECT_FALSE(fs::exists(folder_of(b_) / "key"));
 }
 
+TEST_F(OneHistory, ASwitchToADeadPrimaryFails) {
+  init_quorum();
+  a_.start();
+  a_.await_status(1, "role      primary");
+  a_.expect_command({"switch", "--to", "a"}, 0, "is the primary");
+  a_.kill();
+  EXPECT_EQ(run({WHARF_COMMAND, "cluster", "switch", a_.path(), "--to", "a", "--timeout", "0.2"}).status, 4);
+}
+
 }  // namespace
 }  // namespace wharf::cluster::test

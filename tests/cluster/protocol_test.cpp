@@ -595,6 +595,10 @@ TEST(Follower, UndoesNothingThatItsEngineHasConfirmedAndNoLongerKeeps) {
   EXPECT_EQ(standby.last(), primary.last());
 }
 
+TEST(Simulator, AWinnerMakesNoEmptyHostAVoterWhileTheOldVotersAreEnough) {
+  EXPECT_NO_THROW(run_seed(10150, false));
+}
+
 TEST(Simulator, ASeedReplaysAndAFewReachEveryFaultAndRemedy) {
   EXPECT_EQ(run_seed(1), run_seed(1));
   Names reached;

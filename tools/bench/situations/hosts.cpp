@@ -69,12 +69,13 @@ Hosts::~Hosts() {
   for (const int holder : port_holders_) close(holder);
   if (!is_founded_) return;
   try {
-    if (has_quorum_) run_command({"promote", database_of(0), "--accept-loss"});
-    for (auto& relay : relays_) relay.reset();
+    for (auto& relay : std::span(relays_).subspan(1)) relay.reset();  // or they would elect a primary
+    run_command({"promote", database_of(0), "--accept-loss"});
+    relays_[0].reset();
+    for (size_t host = 0; host < count; ++host)
+      wharf::remove_outer_marks(fs::weakly_canonical(database_of(host)).string(), nullptr);
     if (!run_command({"leave", database_of(0)})) throw std::runtime_error(text_of(folder_ / "commands"));
     etcd_.reset();
-    for (size_t host = 1; host < count; ++host)
-      wharf::remove_outer_marks(fs::weakly_canonical(database_of(host)).string(), nullptr);
     fs::remove_all(folder_);
   } catch (const std::exception& error) {
     std::fprintf(stderr, "The standbys were not cleared away: %s\n", error.what());
