@@ -103,8 +103,8 @@ void Aside::log_unfinished_image() {
 }
 
 void Aside::log_body(PageId id, ByteSpan body) {
-  // A bulk load expects no pages, and its trees may be many and small. So their buffers grow as needed.
-  if (pending_bodies_.capacity() == 0 && expected_pages_ != 0) {
+  // A bulk load expects at most one page, and its trees may be many and small. So their buffers grow as needed.
+  if (pending_bodies_.capacity() == 0 && expected_pages_ > 1) {
     const size_t bytes = size_t{chunker_.budget_pages()} * lane_->body_bytes();
     pending_bodies_ = engine_.spare_buffers().take(bytes);
     pending_bodies_.extend(bytes);

@@ -25,9 +25,20 @@ BulkLoad::BulkLoad(Engine& engine, Table table) : engine_(engine), workspace_(en
   switch_to(table);
 }
 
+// Each release lists every hidden tree, so there is one for all.
+BulkLoad::~BulkLoad() {
+  if (trees_.empty()) return;
+  for (auto& [id, tree] : trees_) tree.pages.give_up();
+  engine_.cleanup().release_abandoned(workspace_->lane());
+}
+
 void BulkLoad::switch_to(Table table) {
+  // A tree keeps its spare pages until the commit, which adds up if there are many.
+  constexpr size_t many_trees = 64;
+  const uint32_t expected_pages = trees_.size() < many_trees ? 0 : 1;
   if (!trees_.contains(table.id)) read_as_empty(*engine_.begin_writing(), table, Errc::invalid_argument);
-  current_ = &trees_.try_emplace(table.id, engine_, workspace_->lane(), images_).first->second;
+  current_ =
+      &trees_.try_emplace(table.id, engine_, workspace_->lane(), expected_pages, images_).first->second;
 }
 
 LogPosition BulkLoad::commit() {

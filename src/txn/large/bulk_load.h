@@ -13,6 +13,9 @@ namespace wharf::txn {
 class BulkLoad {
  public:
   BulkLoad(Engine& engine, Table table);
+  BulkLoad(const BulkLoad&) = delete;
+  BulkLoad& operator=(const BulkLoad&) = delete;
+  ~BulkLoad();
 
   void switch_to(Table table);
   void append(Bytes key, Bytes value) { current_->builder.add(key, value); }
@@ -21,8 +24,8 @@ class BulkLoad {
 
  private:
   struct Tree {
-    Tree(Engine& engine, Lane& lane, const std::shared_ptr<ImageQueue>& images)
-        : pages(engine, lane, Chunker(engine.pager()), 0, images), builder(lane, pages) {}
+    Tree(Engine& engine, Lane& lane, uint32_t expected_pages, const std::shared_ptr<ImageQueue>& images)
+        : pages(engine, lane, Chunker(engine.pager()), expected_pages, images), builder(lane, pages) {}
     Aside pages;
     tree::Builder builder;
     PageId root = 0;  // once it is built
