@@ -53,6 +53,20 @@ class DumpedRecords(unittest.TestCase):
         self.run_command("load", "old", given=dump)
         self.assertEqual(len(list(self.ships.find(self.old.snapshot()))), 1)
 
+    def test_a_running_program_keeps_an_index_that_was_rebuilt_since_the_dump(self) -> None:
+        dump = self.run_command("dump", "old")
+        self.old.update(lambda txn: self.ships.drop_index(txn, "index(port)"))
+        wharf.Records(self.old, "ships", SHIPS)
+        self.old.update(lambda txn: self.ships.erase(txn, 1))
+        self.run_command("load", "old", given=dump)
+        self.assertEqual(len(list(self.ships.find(self.old.snapshot(), {"port": "Kiel"}))), 1)
+
+    def test_a_bulk_load_takes_records_beside_others(self) -> None:
+        wharf.Records(self.new, "users", "id integer primary key")
+        self.run_command("load", "new", "--bulk", given=self.run_command("dump", "old"))
+        query = "select name from ships where port = 'Kiel' and id not in (select id from users)"
+        self.assertEqual(self.run_command("sql", "new", "--no-header", query), "Aurora\n")
+
     def test_queries_that_sqlite_plans_wrongly_for_virtual_tables(self) -> None:
         real = sqlite3.connect(":memory:")
         self.addCleanup(real.close)

@@ -103,9 +103,9 @@ Exit dump(const Program& program, const Arguments& given) {
   };
   const std::vector<DumpPart> parts = parts_to_dump(snapshot, given);
   const std::unique_ptr<DumpWriter> writer =
-      given.format == "jsonl"
-          ? json_lines_writer(write)
-          : lmdb_text_writer(write, map_bytes_for(database.stats(), snapshot, parts), parts.size());
+      given.format == "jsonl" ? json_lines_writer(write)
+                              : lmdb_text_writer(write, map_bytes_for(database.stats(), snapshot, parts),
+                                                 std::max<size_t>(parts.size(), 1));
   try {
     for (const DumpPart& part : parts) {
       const Table table = existing_table(program, snapshot, part.table);
@@ -114,6 +114,10 @@ Exit dump(const Program& program, const Arguments& given) {
   } catch (const Error&) {
     output.flush();  // the rows up to the damage
     throw;
+  }
+  if (parts.empty()) {  // no output at all would look like a dump that failed
+    writer->begin_table("", 0);
+    writer->end_table();
   }
   writer->finish();
   output.flush();

@@ -57,6 +57,10 @@ void LoadedRecords::note_row(const std::string& table, Bytes key, Bytes value) {
   if (table == catalogue_name) new_definitions_.emplace(key, value);
 }
 
+bool LoadedRecords::has_definition(const std::string& table, Bytes key) const {
+  return table == catalogue_name && old_definitions_.contains(std::string(key));
+}
+
 void LoadedRecords::check_definition(const Schema& schema) const {
   const auto rows_of = [&](const std::string& table) {
     const auto loaded = tables_.find(table);

@@ -22,6 +22,8 @@ class LoadedRecords {
  public:
   void admit(Snapshot& before, const std::string& table);  // once for each, before its rows
   void note_row(const std::string& table, Bytes key, Bytes value);
+  // Whether that row is a definition which the database has. Running programs know their tables by the stored one.
+  bool has_definition(const std::string& table, Bytes key) const;
   // Refuses records that are incomplete, or that would replace or mix with those of the database.
   void check() const;
 

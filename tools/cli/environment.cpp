@@ -64,7 +64,7 @@ void LoadedTables::admit(Snapshot& before, const std::string& name, unsigned ord
   if (table && name == sqlite::table_name && before.scan(*table).first())
     reject("the database holds a SQL database already, and a load would mix their pages; use a new database");
   records_.admit(before, name);
-  orders_.emplace(name, Order{order, order == noted});
+  orders_.emplace(name, Order{order, noted});
 }
 
 void LoadedTables::note_row(const std::string& table, Bytes key, Bytes value) {
@@ -76,7 +76,15 @@ void LoadedTables::note_row(const std::string& table, Bytes key, Bytes value) {
 
 void LoadedTables::save_orders(Transaction& transaction) const {
   for (const auto& [name, order] : orders_) {
-    if (!order.is_saved) lmdb::save_order(transaction, name, order.given);
+    if (order.given != order.noted) lmdb::save_order(transaction, name, order.given);
+  }
+}
+
+void LoadedTables::restore_orders(Transaction& transaction) const {
+  for (const auto& [name, order] : orders_) {
+    if (order.given == order.noted) continue;
+    const std::optional<Table> table = transaction.find_table(name);
+    if (!table || !transaction.scan(*table).first()) lmdb::save_order(transaction, name, order.noted);
   }
 }
 

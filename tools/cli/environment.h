@@ -23,10 +23,11 @@ class LoadedTables {
   void admit(Snapshot& before, const std::string& name, unsigned order);
   void note_row(const std::string& table, Bytes key, Bytes value);
 
-  void check_records() const { records_.check(); }
+  const LoadedRecords& records() const { return records_; }
 
   // To be committed with the rows, or before them.
   void save_orders(Transaction& transaction) const;
+  void restore_orders(Transaction& transaction) const;  // of the tables that have stayed empty
   // To be committed with the rows, or after them. Only a database that is for the drop-in gets a listing.
   void save_listing(Transaction& transaction, const std::filesystem::path& database) const;
 
@@ -37,7 +38,7 @@ class LoadedTables {
  private:
   struct Order {
     unsigned given;
-    bool is_saved;
+    unsigned noted;
   };
 
   std::map<std::string, Order> orders_;

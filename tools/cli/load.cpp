@@ -10,6 +10,7 @@
 #include "common/lmdb_layout.h"
 #include "environment.h"
 #include "formats/bytes.h"
+#include "records/catalogue.h"
 #include "wharf/limits.h"
 
 namespace wharf::cli {
@@ -39,7 +40,7 @@ class Loader : public RowSink {
 
   void row(Bytes key, Bytes value) final {
     tables_.note_row(name_, key, value);
-    store(lmdb::StoredKey(key, reversed_), value);
+    if (!tables_.records().has_definition(name_, key)) store(lmdb::StoredKey(key, reversed_), value);
     ++rows_;
   }
 
@@ -61,7 +62,7 @@ class Loader : public RowSink {
                       escaped(name)));
   }
 
-  void check_records() const { tables_.check_records(); }
+  void check_records() const { tables_.records().check(); }
   virtual void commit() = 0;
 
   std::string summary() const {
@@ -151,10 +152,11 @@ class BulkTableLoader final : public Loader {
 
   ~BulkTableLoader() override {
     loader_.reset();
-    if (created_.empty()) return;
+    if (created_.empty() && !saved_orders_) return;
     try {
       database().update([&](Transaction& transaction) {
-        for (const Table table : created_) {
+        if (saved_orders_) tables().restore_orders(transaction);
+        for (const auto& [name, table] : created_) {
           if (!transaction.scan(table).first()) transaction.drop_table(table);
         }
       });
@@ -164,10 +166,24 @@ class BulkTableLoader final : public Loader {
   }
 
   void commit() override {
-    database().update([&](Transaction& transaction) { tables().save_orders(transaction); });
+    // Once records are defined, their tables must stay.
+    if (!definitions_.empty())
+      std::erase_if(created_,
+                    [](const auto& each) { return each.first.starts_with(records::catalogue_name); });
+    saved_orders_ = true;
+    database().update([&](Transaction& transaction) {
+      tables().save_orders(transaction);
+      for (const auto& [name, definition] : definitions_) {
+        if (transaction.peek(catalogue_, name))
+          throw Error(Errc::conflict,
+                      fmt::format(R"(the records "{}" were defined during the load)", escaped(name)));
+        transaction.put(catalogue_, name, definition);
+      }
+    });
     check_not_stopped();
-    loader_.value().commit();
+    if (loader_) loader_->commit();
     created_.clear();
+    saved_orders_ = false;
     try {
       database().update([&](Transaction& transaction) { tables().save_listing(transaction, path()); });
     } catch (const Error& error) {  // the load has taken effect, so it must not look like one to repeat
@@ -183,13 +199,26 @@ class BulkTableLoader final : public Loader {
     Snapshot before = database().snapshot();
     tables().admit(before, name, order);
     const std::optional<Table> existing = before.find_table(name);
-    const Table table = existing ? *existing : created_.emplace_back(database().table(name));
-    loader_ ? loader_->switch_to(table) : void(loader_ = database().bulk_load(table));
+    const Table table = existing ? *existing : created_[name] = database().table(name);
+    adds_definitions_ = name == records::catalogue_name && existing && before.scan(table).first();
+    if (adds_definitions_) {
+      catalogue_ = table;
+    } else {
+      loader_ ? loader_->switch_to(table) : void(loader_ = database().bulk_load(table));
+    }
   }
 
-  void store(Bytes stored_key, Bytes value) override { loader_.value().append(stored_key, value); }
+  void store(Bytes stored_key, Bytes value) override {
+    adds_definitions_ ? void(definitions_.emplace(stored_key, value))
+                      : loader_.value().append(stored_key, value);
+  }
 
-  std::vector<Table> created_;
+  std::map<std::string, Table> created_;
+  bool saved_orders_ = false;
+  // A catalogue that has other records cannot be loaded in bulk. It gets these just before the rows.
+  Table catalogue_;
+  std::map<std::string, std::string> definitions_;
+  bool adds_definitions_ = false;
   std::optional<BulkLoader> loader_;
 };
 

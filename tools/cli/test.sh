@@ -449,6 +449,34 @@ test_misreads() {
     'Name,Ship list\nDate,2026\nname,port\nAurora,Kiel'; do
     exits 2 'line 3: ' wharf load db -t t --key name < <(printf '%b\n' "$input")
   done
+  for input in 'id,name\n1,Aurora\ntitle,id\nBorealis,2' 'id,name,port\na,Aurora,Kiel\nship,port,name\nb,Oslo,Borealis'; do
+    exits 2 'line 3: the header appears again' wharf load db -t t --key id < <(printf '%b\n' "$input")
+  done
+}
+
+test_odd_inputs() {
+  local input
+  for input in 'id,name\r\r\n7,A\r\r\n' 'id,name\r\n7,A\r\n\x1a' 'id,name\n7,A\x1a' '[no],id,name\n1,7,A\n'; do
+    printf '%b' "$input" | wharf load db -t odd --key id --value name
+    prints $'7\tA' wharf scan db odd
+  done
+  printf ',id\n0,7\n' | wharf load db -t pandas --key id
+  prints '{"":"0","id":"7"}' wharf get db pandas 7
+  exits 2 'starts with a comment' wharf load db -t t --key id < <(printf '// ships\n[{"id":7}]\n')
+  printf '%-26s\n' '{"key":"a","value":"1"}' | wharf load db -t padded
+  printf '%-38s\n' '{"table":"p","key":"a","value":"1"}' '{"table":"p","key":"b","value":"22"}' | wharf load db
+  wharf put bare t k v
+  wharf drop bare t
+  wharf dump bare | wharf load copy
+  wharf dump bare -f jsonl | wharf load copy
+}
+
+test_many_tables() {
+  seq -f '{"table":"t%04g","key":"k","value":"v"}' 1000 >many
+  exits 2 'line 1001' wharf load db --bulk < <(cat many - <<<'{}')
+  wharf load db --bulk many
+  wharf check db
+  (($(stat -c %s db) < 1000 * 8 * 4096)) || exit 1
 }
 
 test_other_files() {

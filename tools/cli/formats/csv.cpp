@@ -16,6 +16,7 @@ namespace {
 using Fields = std::vector<std::string>;
 
 constexpr int title_lines_max = 10;
+constexpr char dos_end_of_file = '\x1A';
 
 std::string delimiters_for(std::optional<char> given) {
   return given ? std::string(1, *given) : ",\t;|";
@@ -68,6 +69,7 @@ Fields read_row(Lines& lines, Splitter row) {
     std::string_view text = lines.text();
     // Files that were joined have one each.
     if (!row.is_in_quotes() && text.starts_with(byte_order_mark)) text.remove_prefix(byte_order_mark.size());
+    if (lines.ending().empty() && text.ends_with(dos_end_of_file)) text.remove_suffix(1);
     if (!row.take(text))
       reject("text follows a closing quote; a quote inside a quoted field is written twice");
     if (!row.is_in_quotes()) return std::move(row.fields);
@@ -164,6 +166,9 @@ Header read_header(Lines& lines, const std::string& key, std::optional<char> del
     }
     return *header;
   } while (titles.size() <= title_lines_max && lines.advance() && lines.skip_blanks());
+  if (first.starts_with("//") || first.starts_with("/*"))
+    reject(
+        "the input starts with a comment, which JSON cannot have, and no header of CSV follows; remove it");
   reject(fmt::format(R"(no line up to here is a header with the column "{}"; the first is "{}")",
                      escaped(key), escaped(first)));
 }
@@ -180,20 +185,41 @@ Fields as_set(Fields names) {
   return names;
 }
 
-// A joined file may also have renamed, lost or gained a column. So the key's name and one more are enough.
-bool is_another_header(const Fields& row, const Header& header, size_t key) {
-  const auto names_key = [&](const std::string& field) {
-    const std::string_view name = trimmed(field);
-    return name.size() == header.names[key].size() &&
-           strncasecmp(name.data(), header.names[key].c_str(), name.size()) == 0;
-  };
-  if (std::ranges::none_of(row, names_key)) return false;
-  const Fields names = as_set(header.names);
-  if (names.size() < 2) return std::ranges::equal(row, header.names, {}, trimmed);
-  Fields shared;
-  std::ranges::set_intersection(as_set(row), names, std::back_inserter(shared));
-  return shared.size() >= 2;
+bool is_number(std::string_view text) {
+  return text.find_first_not_of("0123456789") == std::string_view::npos;
 }
+
+// A joined file may also have renamed, lost or gained a column. So the key's name and one more are enough, or all the
+// names but the key's, or any one if the keys were numbers until this row.
+class SecondHeader {
+ public:
+  SecondHeader(const Header& header, size_t key) : header_(header), key_(key), names_(as_set(header.names)) {}
+
+  bool is(const Fields& row) {
+    const bool has_number = key_ < row.size() && is_number(row[key_]);
+    const bool breaks_numbers = keys_are_numbers_.value_or(false) && !has_number;
+    keys_are_numbers_ = keys_are_numbers_.value_or(true) && has_number;
+    const bool names_key = has(row, header_.names[key_]);
+    if (names_.size() < 2) return names_key && std::ranges::equal(row, header_.names, {}, trimmed);
+    if (!names_key && !breaks_numbers && !has(row, names_[0]) && !has(row, names_[1])) return false;
+    Fields shared;
+    std::ranges::set_intersection(as_set(row), names_, std::back_inserter(shared));
+    return shared.size() >= (breaks_numbers ? 1 : names_key ? 2 : std::max<size_t>(2, names_.size() - 1));
+  }
+
+ private:
+  static bool has(const Fields& row, const std::string& name) {
+    return std::ranges::any_of(row, [&](const std::string& field) {
+      const std::string_view text = trimmed(field);
+      return text.size() == name.size() && strncasecmp(text.data(), name.c_str(), name.size()) == 0;
+    });
+  }
+
+  const Header& header_;
+  size_t key_;
+  Fields names_;
+  std::optional<bool> keys_are_numbers_;
+};
 
 // A title can have the key's name among its words. The real header then follows within a few lines, and has that name too,
 // where a row would hardly have it: after a gap, as its key, or in the very next line.
@@ -204,10 +230,11 @@ bool shows_header_was_title(std::string_view line, const Header& header, const R
   return later && (starts_block || later->column(key) == header.column(key));
 }
 
-// Spreadsheets leave empty columns with no name, and some exports end each row with a delimiter.
+// Spreadsheets leave empty columns with no name, and some exports end each row with a delimiter. The first column
+// needs no name, since pandas and R give none to their index.
 void check_shape(const Fields& row, const Header& header) {
   for (size_t at = 0; at < std::max(row.size(), header.names.size()); ++at) {
-    const bool is_named = at < header.names.size() && !header.names[at].empty();
+    const bool is_named = at == 0 || (at < header.names.size() && !header.names[at].empty());
     if (at < row.size() ? is_named || row[at].empty() : !is_named) continue;
     if (row.size() == header.names.size())
       reject(fmt::format("column {} has text but no name; give it one in the header", at + 1));
@@ -218,7 +245,7 @@ void check_shape(const Fields& row, const Header& header) {
 std::string as_json(const Fields& row, const Header& header) {
   std::string text;
   for (size_t at = 0; at < header.names.size(); ++at) {
-    if (header.names[at].empty()) continue;
+    if (header.names[at].empty() && (at != 0 || row[0].empty())) continue;
     text += text.empty() ? '{' : ',';
     text.append(json_string(header.names[at])).append(1, ':').append(json_string(row[at]));
   }
@@ -233,6 +260,7 @@ void read_csv(Lines& lines, const ReadOptions& options, RowSink& sink) {
   const size_t key = header.column(*options.key);
   const size_t value = header.column(options.value.value_or(*options.key));
   sink.begin_table(options.table.value_or(""), 0);
+  SecondHeader second_header(header, key);
   bool starts_block = true;
   for (uint64_t count = 0, last_line = lines.number(); lines.advance() && lines.skip_blanks(); ++count) {
     starts_block |= lines.number() != last_line + 1;
@@ -242,8 +270,7 @@ void read_csv(Lines& lines, const ReadOptions& options, RowSink& sink) {
     last_line = lines.number();
     starts_block = std::ranges::all_of(row, &std::string::empty);
     if (starts_block) continue;
-    if (is_another_header(row, header, key))
-      reject("the header appears again; remove it, or load each file by itself");
+    if (second_header.is(row)) reject("the header appears again; remove it, or load each file by itself");
     if (follows_title)
       reject(
           "this looks like the header, but so does a line before it; remove that one, or move this row to "

@@ -30,8 +30,12 @@ void check_is_text(std::string_view first_line) {
 
 Format format_of(std::string_view first_line, const ReadOptions& options) {
   if (first_line.starts_with("VERSION=")) return Format::lmdb;
-  const char first = first_line[first_line.find_first_not_of(" \t")];
-  if (first == '{' || first == '[') return Format::json;
+  const std::string_view text = trimmed(first_line);
+  if (text.starts_with('{')) return Format::json;
+  // A column's name may be in brackets.
+  if (text.starts_with('[') &&
+      (!options.key || trimmed(text.substr(1)).find_first_not_of("{[]\"-0123456789/") != 0))
+    return Format::json;
   if (options.key) return Format::csv;
   reject(fmt::format(
       "\"{}\" starts neither the output of mdb_dump or db_dump (VERSION=3) nor JSON. For CSV or TSV, name "

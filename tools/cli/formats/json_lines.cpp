@@ -7,6 +7,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "common/lmdb_layout.h"
 #include "formats/bytes.h"
@@ -59,6 +60,31 @@ class Writer final : public DumpWriter {
   uint64_t lines_ = 0;
   std::string table_;
   bool empty_ = true;
+};
+
+// Finds a dump's marks, in any order, since the lines may have been sorted. A tool that pads its lines to one width
+// leaves such blanks by chance.
+class Marks {
+ public:
+  void note(std::string_view line) {
+    const bool may_be_dumped = line.starts_with("{\"table");
+    if (may_be_dumped && line.ends_with(first_ending)) {
+      ++unfinished_dumps_;
+    } else if (may_be_dumped && line.ends_with(last_ending)) {
+      --unfinished_dumps_;
+    } else {
+      has_other_blanks_ |= line.ends_with(' ');
+    }
+    const auto width = std::ranges::count_if(line, [](char byte) { return (byte & 0xC0) != 0x80; });
+    has_one_width_ &= std::exchange(width_, width).value_or(width) == width;
+  }
+  bool show_a_cut() const { return unfinished_dumps_ > 0 && !(has_one_width_ && has_other_blanks_); }
+
+ private:
+  int64_t unfinished_dumps_ = 0;
+  std::optional<ptrdiff_t> width_;
+  bool has_one_width_ = true;
+  bool has_other_blanks_ = false;
 };
 
 // Removes the member from the object.
@@ -133,10 +159,9 @@ void read_json(Lines& lines, const ReadOptions& options, RowSink& sink) {
   TableChoice table_for(options);
   std::optional<std::string> current;
   unsigned current_order = 0;
-  int64_t unfinished_dumps = 0;  // in any order, since the lines may have been sorted
+  Marks marks;
   read_json_objects(lines, [&](JsonObject object) {
-    if (lines.text().ends_with(first_ending)) ++unfinished_dumps;
-    if (lines.text().ends_with(last_ending)) --unfinished_dumps;
+    marks.note(lines.text());
     std::optional<std::string> table = take(object, "table");
     const unsigned order = take_order(object);
     const std::optional<std::string> key = take(object, "key", Holds::key);
@@ -158,7 +183,7 @@ void read_json(Lines& lines, const ReadOptions& options, RowSink& sink) {
     }
     if (key && value) sink.row(*key, *value);
   });
-  if (unfinished_dumps > 0) {
+  if (marks.show_a_cut()) {
     reject(
         "the input has a dump's first line and not its last, so it was cut short. To load a part on purpose, "
         "pipe it through `sed 's/ *$//'`");

@@ -56,6 +56,7 @@ bool Lines::skip_blanks() {
 std::string_view Lines::text() const {
   std::string_view text = line_;
   if (text.ends_with('\n')) text.remove_suffix(1);
+  if (text.ends_with("\r\r")) text.remove_suffix(1);  // as Python's csv module can write on Windows
   if (text.ends_with('\r')) text.remove_suffix(1);
   return text;
 }
