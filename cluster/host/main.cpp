@@ -1,5 +1,6 @@
 // The program wharf-relay. `wharf cluster`, `wharf archive` and `wharf restore --archive` run it under those names, so that
 // `wharf` itself needs no network library.
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
@@ -120,6 +121,41 @@ void run_both(ServiceOptions options, archive::ArchiverOptions archiving) {
   caught([&] { service.run(); }, Errc::interrupted);
 }
 
+std::optional<ino_t> inode_at(const std::filesystem::path& path) {
+  struct stat status {};
+  return stat(path.c_str(), &status) == 0 && S_ISREG(status.st_mode) && status.st_size != 0
+             ? std::optional(status.st_ino)
+             : std::nullopt;
+}
+
+// Errc::io also tells of a bad path, or a database that was moved. Neither kind of error keeps errno but in its text.
+bool is_disk_trouble(const std::runtime_error& error, bool has_its_file) {
+  if (const auto* own = dynamic_cast<const Error*>(&error)) {
+    const Errc code = own->code();
+    if (code == Errc::no_space || code == Errc::outcome_unknown || (code == Errc::io && has_its_file))
+      return true;
+  }
+  return std::ranges::any_of(std::array{EIO, ENOSPC, EDQUOT}, [&](int number) {
+    return std::string_view(error.what()).find(std::generic_category().message(number)) !=
+           std::string_view::npos;
+  });
+}
+
+// Only a recovery can say what a disk that failed has kept. So the relay lets go of everything, and begins as a new process would.
+void outlast_disk_trouble(const Home& home, const std::function<void()>& relay) {
+  for (std::string last_failure; !cli::stop_requested(); platform::sleep_for(platform::second)) {
+    const std::optional<ino_t> before = inode_at(home.database());
+    try {
+      return relay();
+    } catch (const std::runtime_error& error) {
+      const std::optional<ino_t> after = inode_at(home.database());
+      if (!is_disk_trouble(error, after && (!before || before == after))) throw;
+      if (std::exchange(last_failure, error.what()) != error.what())
+        log_line("the relay waits for its disk: " + last_failure);
+    }
+  }
+}
+
 void add_relay_options(CLI::App& app) {
   struct Given {
     ServiceOptions options{.engine = {.copy_bytes_per_second = usual_copy_rate}};
@@ -186,7 +222,8 @@ void add_relay_options(CLI::App& app) {
     options.relay.log = log_line;
     options.engine.sets_log_keep = true;
     options.engine.handle.interrupted = cli::stop_requested;
-    archives->empty() ? Service(std::move(options)).run() : run_both(std::move(options), archiving);
+    outlast_disk_trouble(Home(options.database),
+                         [&] { archives->empty() ? Service(options).run() : run_both(options, archiving); });
   });
 }
 

@@ -30,11 +30,14 @@ class SpareProcess {
   };
 
   void start(const RelayOptions& options);
+  void back_off(Time now);
 
   std::filesystem::path database_;
   std::optional<Start> start_;  // of one that has no link yet, and so can do nothing
   std::optional<pid_t> id_;
   Time start_at_{};
+  Time failed_at_{};
+  Time rest_{};  // after that failure
 };
 
 // The spare's side, for a program that was started under that name. It returns once the relay has hung up.

@@ -7,6 +7,7 @@
 #include <csignal>
 #include <thread>
 
+#include "api/state.h"
 #include "host/glance.h"
 #include "host/home.h"
 #include "net/relay.h"
@@ -45,10 +46,13 @@ class Program {
 
   ~Program() {
     kill(-id_, SIGTERM);
-    for (const Time deadline = steady_now() + ending_grace; !status() && steady_now() < deadline;)
-      std::this_thread::sleep_for(look_gap);
-    kill(-id_, SIGKILL);
-    while (waitpid(id_, nullptr, 0) < 0 && errno == EINTR) continue;
+    for (const Time deadline = steady_now() + ending_grace; has_members();
+         std::this_thread::sleep_for(look_gap)) {
+      if (steady_now() < deadline) continue;
+      kill(-id_, SIGKILL);
+      while (waitpid(-id_, nullptr, 0) > 0 || errno == EINTR) continue;
+      break;
+    }
   }
 
   // None while it runs. It is not reaped before the end, so no stranger can get its id.
@@ -60,25 +64,28 @@ class Program {
   }
 
  private:
+  // The group's id is given to no stranger while it has any.
+  bool has_members() const {
+    while (waitpid(-id_, nullptr, WNOHANG) > 0) continue;
+    return kill(-id_, 0) == 0;
+  }
+
   pid_t id_;
 };
 
-}  // namespace
-
-int run_while_primary(const std::filesystem::path& path, std::vector<std::string> words,
-                      const std::function<bool()>& is_stopping) {
-  std::signal(SIGCHLD, SIG_DFL);  // or the kernel would reap it
-  while (!has_database_at(path) && std::filesystem::exists(Home(path).directory()) && !is_stopping())
-    std::this_thread::sleep_for(look_gap);  // for a first copy
-  if (is_stopping()) return 0;
-  Database database = Database::open(path, {.read_only = true, .local_reads = true});
-  while (!is_stopping()) {
-    if (!database.wait_until_primary(election_grace / 10)) continue;
+// The program's status. None once it is stopping, or the database's name leads to another file or to none.
+std::optional<int> run_on(Database database, std::vector<std::string>& words,
+                          const std::function<bool()>& is_stopping) {
+  const auto has_its_name = [&] {
+    return Database::State::engine_behind(database).pager().files().main().has_its_name();
+  };
+  const auto leads = [&] { return has_its_name() && database.wait_until_primary({}); };
+  while (!is_stopping() && has_its_name()) {
+    if (!database.wait_until_primary(election_grace / 10) || !leads()) continue;
     const Program program(words);
     for (Time led_at = steady_now(); steady_now() - led_at < election_grace && !is_stopping();) {
-      if (const std::optional<int> status = program.status(); status && database.wait_until_primary({}))
-        return *status;
-      if (database.wait_until_primary({})) {
+      if (const std::optional<int> status = program.status(); status && leads()) return status;
+      if (leads()) {
         led_at = steady_now();
       } else if (program.status()) {
         break;  // as a program does that is told not_primary
@@ -86,7 +93,22 @@ int run_while_primary(const std::filesystem::path& path, std::vector<std::string
       std::this_thread::sleep_for(look_gap);
     }
   }
-  return 0;
+  return std::nullopt;
+}
+
+}  // namespace
+
+int run_while_primary(const std::filesystem::path& path, std::vector<std::string> words,
+                      const std::function<bool()>& is_stopping) {
+  std::signal(SIGCHLD, SIG_DFL);  // or the kernel would reap it
+  for (;;) {
+    while (!has_database_at(path) && std::filesystem::exists(Home(path).directory()) && !is_stopping())
+      std::this_thread::sleep_for(look_gap);  // for a copy
+    if (is_stopping()) return 0;
+    if (const auto status =
+            run_on(Database::open(path, {.read_only = true, .local_reads = true}), words, is_stopping))
+      return *status;
+  }
 }
 
 }  // namespace wharf::cluster

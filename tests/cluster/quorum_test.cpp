@@ -1,12 +1,14 @@
 // A quorum of three with a real etcd, through the programs that users run. Load can cause an election at any moment, so
 // these wait for outcomes and never assume who leads.
 #include <sys/ptrace.h>
+#include <sys/syscall.h>
 
 #include <future>
 #include <mutex>
 #include <thread>
 
 #include "fleet.h"
+#include "platform/call_filter.h"
 #include "refusals.h"
 
 namespace wharf::cluster::test {
@@ -273,7 +275,14 @@ pid_t kill_as_it_spawns(pid_t parent) {
   return child;
 }
 
-TEST_F(Quorum, ASpareThatIsPausedAtItsStartKeepsNoNewRelayOut) {
+// The parameter says whether the kernel has close_range, as from Linux 5.9.
+class Kernels : public Quorum, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(Quorum, Kernels, testing::Values(true, false));
+
+TEST_P(Kernels, ASpareThatIsPausedAtItsStartKeepsNoNewRelayOut) {
+  if (!GetParam() && (unshare(CLONE_FILES) != 0 ||
+                      !wharf::test::filter_calls({SYS_close_range}, SECCOMP_RET_ERRNO | ENOSYS)))
+    GTEST_SKIP() << "this needs unshare, and a filter of calls";
   for (Site* host : hosts_) host->relay_options.insert(host->relay_options.end(), {"--failover-after", "3"});
   start();
   Site& primary = await_primary();

@@ -7,6 +7,7 @@
 #include "refusals.h"
 #include "replica/copy_receiver.h"
 #include "replica/copy_sender.h"
+#include "support/failing_writes.h"
 #include "wharf/operations.h"
 
 namespace wharf::cluster::test {
@@ -434,6 +435,44 @@ TEST_F(Copy, ADamagedPartIsRefusedAndAnotherFileIsNeverReplaced) {
 TEST_F(Standbys, AProgramThatIsRunIgnoresNoSignalJustBecauseTheCommandDoes) {
   a_.expect_command({"run", "--", "sh", "-c", "kill -PIPE $$"}, 128 + SIGPIPE, "");
   a_.expect_command({"run", "--", "sh", "-c", "ulimit -c 0; kill -XFSZ $$"}, 128 + SIGXFSZ, "");
+}
+
+TEST_F(Standbys, TheChildrenOfAProgramThatIsRunHaveTimeToEnd) {
+  const char* worker = R"(trap 'sleep 0.2; echo finished; exit' TERM; : >"$0"; sleep 100 & wait)";
+  const char* script = R"(sh -c "$1" "$0" & until [ -e "$0" ]; do sleep 0.01; done)";
+  a_.expect_command({"run", "--", "sh", "-c", script, directory_.file("ready"), worker}, 0, "finished");
+}
+
+TEST_F(Standbys, AProgramIsRunOnTheCopyThatHasReplacedTheFiles) {
+  start_and_await({&b_});
+  wharf::test::Process waiting([&] { execute({WHARF_COMMAND, "cluster", "run", b_.path(), "--", "true"}); });
+  await("the command to attach", [&] {
+    return std::ranges::any_of(b_.open().attachments(), [&](const auto& each) {
+      return std::cmp_equal(each.process_id, waiting.id());
+    });
+  });
+  b_.stop();
+  b_.remove_database();
+  b_.start();
+  b_.await_log(copied, 2);
+  a_.expect_command({"demote"}, 0, "is a standby now");
+  await("a promotion", [&] { return b_.command({"promote", "--accept-loss"}).status == 0; });
+  await("the command to end", [&] { return waiting.poll(); });
+}
+
+TEST_F(Standbys, ARelayWaitsForADiskThatFailsAsItStarts) {
+  start_and_await({&b_});
+  b_.kill();
+  workload_.write(primary_, 5);
+  {
+    const wharf::test::FailingWrites failing(4096);  // which leaves room for what the relay logs
+    b_.start();
+  }
+  b_.await_log("waits for its disk");
+  rlimit own{};
+  ASSERT_EQ(getrlimit(RLIMIT_FSIZE, &own), 0);
+  ASSERT_EQ(prlimit(b_.relay_id(), RLIMIT_FSIZE, &own, nullptr), 0);
+  workload_.await_newest(b_);
 }
 
 }  // namespace
