@@ -13,17 +13,24 @@ import wharf
 def undo(db: wharf.Database, label: str, since: datetime) -> list[wharf.RowChange]:
     """Returns the changes that it left alone, since someone else has written those rows later."""
     with db.feed(db.feed_point_before(since)) as feed:
-        changes = [change for commit in feed if commit.label == label for change in commit]
+        changes = [(commit.label == label, change) for commit in feed for change in commit]
 
     def put_back(txn: wharf.Transaction) -> list[wharf.RowChange]:
-        left = []
-        for change in reversed(changes):
+        left, resets = [], set()
+        for is_ours, change in reversed(changes):
+            if not is_ours:
+                if change.kind in ("put", "erase"):
+                    resets.add((change.table, change.key))
+                continue
             if change.table is None or change.kind in ("create_table", "set_detail"):
                 continue
             if not change.knows_old:
                 raise LookupError(f"the feed lacks the old rows of {change.table}; restore a backup")
             table = txn.create_table(change.table)
-            if change.kind == "add":
+            was_reset = (change.table, change.key) in resets
+            if change.kind == "add" and (was_reset or txn.get(table, change.key) is None):
+                left.append(change)
+            elif change.kind == "add":
                 txn.add(table, change.key, -change.amount)
             elif change.kind not in ("put", "erase"):
                 continue  # its rows are listed as erases
@@ -52,6 +59,8 @@ def main(path: str) -> None:
         deploy.update(lambda txn: txn.erase_range(ships, b"B", b"D"))
         deploy.update(lambda txn: txn.drop_table(rates))
         db.update(lambda txn: txn.put(ships, b"Castor", b"9"))
+        deploy.update(lambda txn: txn.add(ships, b"fees", 30))
+        db.update(lambda txn: txn.erase(ships, b"fees"))
 
         left = undo(db, "billing 4.2", deployed_at)
         with db.snapshot() as snapshot:

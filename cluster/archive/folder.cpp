@@ -49,11 +49,16 @@ class OpenFolder {
 };
 
 // Root makes it with the owner's rights, since a link could lead a later chown to any other folder.
-void make_folder(const fs::path& folder, mode_t mode, std::optional<uid_t> owner) {
+// With no `mode` it gets its parent's, whatever the umask, so that a group that may write the archive can go on doing so.
+void make_folder(const fs::path& folder, std::optional<mode_t> mode, std::optional<uid_t> owner) {
   const OpenFolder parent(folder.parent_path());
   if (owner) setfsuid(*owner);
   const std::error_code error =
-      mkdirat(parent.descriptor(), folder.filename().c_str(), mode) != 0 ? last_error() : std::error_code();
+      mkdirat(parent.descriptor(), folder.filename().c_str(), mode.value_or(0777)) != 0 ? last_error()
+                                                                                        : std::error_code();
+  if (struct stat status{}; !error && !mode && fstat(parent.descriptor(), &status) == 0)
+    fchmodat(parent.descriptor(), folder.filename().c_str(), status.st_mode & (S_ISGID | 0775),
+             AT_SYMLINK_NOFOLLOW);
   if (owner) setfsuid(0);
   if (error != std::errc::file_exists) check(error, folder, "make");
   platform::sync_directory_of(folder.string());
@@ -157,7 +162,8 @@ class Folder final : public Store {
     if (fs::exists(folder)) return;
     if (folder != root_) make_folders(folder.parent_path());
     const bool is_private = database_ != nullptr && database_->status().is_private;
-    make_folder(folder, is_private ? 0700 : 0777, other_owner());
+    const mode_t mode = is_private ? 0700 : 0777;
+    make_folder(folder, is_private || folder == root_ ? std::optional(mode) : std::nullopt, other_owner());
   }
 
   // Whom root writes for. If what it adds to that user's archive stayed root's, the user's archiver and pruning would fail.

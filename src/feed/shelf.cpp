@@ -62,6 +62,15 @@ size_t count_expired(std::span<const Volume> volumes, const Settings& settings, 
   return count;
 }
 
+CommitNumber last_past_limits(PageReader& pages, uint64_t now) {
+  std::vector<Volume> volumes = tree::list_volumes(pages);
+  if (volumes.empty()) return 0;
+  const FeedMark last = last_mark(pages, volumes.back());
+  if (last.number != volumes.back().after.number) volumes.push_back({last});
+  const size_t count = count_expired(volumes, Settings::read(pages), last.bytes, now);
+  return count == 0 ? 0 : volumes[count].after.number;
+}
+
 // It makes room for all that the new volume may get, so the feed stays within its size without a look at each commit.
 Volume turn_volume(PageEditor& pages, const Shelf& shelf, const FeedMark& last, uint64_t coming_bytes,
                    uint64_t now) {
@@ -181,11 +190,12 @@ void remove(PageEditor& pages, const std::function<void(PageId root)>& discard) 
 }
 
 bool needs_trimming(PageReader& pages, uint64_t now) {
-  std::vector<Volume> volumes = tree::list_volumes(pages);
-  if (volumes.empty()) return false;
-  const FeedMark last = last_mark(pages, volumes.back());
-  if (last.number != volumes.back().after.number) volumes.push_back({last});
-  return count_expired(volumes, Settings::read(pages), last.bytes, now) != 0;
+  return last_past_limits(pages, now) != 0;
+}
+
+CommitNumber last_to_expire(PageReader& pages, uint64_t now) {
+  const CommitNumber number = last_past_limits(pages, now);
+  return number != 0 && number == last_mark(pages, Shelf::read(pages).newest).number ? number - 1 : number;
 }
 
 void trim(PageEditor& pages, uint64_t now) {

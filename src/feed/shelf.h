@@ -52,6 +52,8 @@ void remove(PageEditor& pages, const std::function<void(PageId root)>& discard);
 bool needs_trimming(PageReader& pages, uint64_t now);
 // For a feed that has had no commits to do it, or whose limits have been lowered.
 void trim(PageEditor& pages, uint64_t now);
+// The last commit that `trim` would take, or 0. It spares the very last, so that expiring the rest needs no new volume.
+CommitNumber last_to_expire(PageReader& pages, uint64_t now);
 // One step of erasing the commits up to that number. The first puts them all out of sight. Returns true after the last.
 bool expire_through(PageEditor& pages, CommitNumber number);
 

@@ -35,14 +35,15 @@ std::optional<std::vector<Run>> leaked_runs(PageReader& pages) {
   return std::move(report.leaks);
 }
 
-std::vector<Run> runs_in_use(PageReader& pages) {
+std::vector<Run> runs_in_use(PageReader& pages, LeakedPages leaks) {
   std::vector<Run> unused;
   walk_free_pages(
       pages, [&](Run run) { unused.push_back(run); }, [](PageId /*id*/) {});
   for (const HiddenTree& hidden : list_hidden(pages)) {
     unused.insert(unused.end(), hidden.reserved.begin(), hidden.reserved.end());
   }
-  std::ranges::copy(leaked_runs(pages).value_or(std::vector<Run>()), std::back_inserter(unused));
+  if (leaks == LeakedPages::left_out)
+    std::ranges::copy(leaked_runs(pages).value_or(std::vector<Run>()), std::back_inserter(unused));
   unused = joined(pages, std::move(unused));
   unused.push_back({page_count(pages), 0});
 

@@ -11,7 +11,8 @@ namespace wharf::tree {
 // the pages that it hides would pass for leaks.
 std::optional<std::vector<Run>> leaked_runs(PageReader& pages);
 // The pages whose contents matter: neither free, leaked nor merely reserved.
-std::vector<Run> runs_in_use(PageReader& pages);
+enum class LeakedPages { left_out, kept };
+std::vector<Run> runs_in_use(PageReader& pages, LeakedPages leaks = LeakedPages::left_out);
 // The pages that could be allocated, with neighbours joined.
 std::vector<Run> free_runs(PageReader& pages);
 uint64_t pages_in(const std::vector<Run>& runs);

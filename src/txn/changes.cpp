@@ -33,6 +33,10 @@ Changes::Fed Changes::fed(uint64_t id, const TableWrites* table) {
 }
 
 bool Changes::are_any() {
+  if (const uint64_t table = view_.catalog.table_of_commit_count(view_.pages);
+      table != 0 && fed(table, nullptr).detail != FeedDetail::none &&
+      counted_table(view_.pages, view_.catalog, writes_) != 0)
+    return true;
   return std::ranges::any_of(writes_.tables(), [&](const auto& entry) {
     const auto& [id, table] = entry;
     return (table.drops_committed_table() || table.has_rows_to_commit()) &&

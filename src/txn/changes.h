@@ -19,7 +19,7 @@ class Changes {
 
   bool are_any();
   void write_all(feed::EventWriter& out);
-  // The add to the count of commits (commit_count.h). Only a commit that has other events has that one.
+  // The add to the count of commits (commit_count.h).
   void write_count(feed::EventWriter& out);
   // For a sum or old rows that have changed since `write_all`.
   void write_correction(feed::EventWriter& out, const Read& changed);

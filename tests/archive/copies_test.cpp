@@ -1,4 +1,5 @@
 // Copies of a database that share its place, and who may give up its kept log.
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -229,6 +230,17 @@ TEST_F(Archive, RefusesAnIdleTimeThatCameTwice) {
   take_base();
   expect_command(restoring(second.time), 2, "a clock was set back");
   expect_restores("latest", second);
+}
+
+TEST_F(Archive, InAGroupsFolderStaysOpenToThatGroup) {
+  write();
+  const mode_t usual = umask(022);
+  fs::permissions(path_, fs::perms{0660});
+  fs::create_directory(place_);
+  fs::permissions(place_, fs::perms{0770});
+  take_base();
+  umask(usual);
+  EXPECT_EQ(fs::status(place_ + "/pages").permissions(), fs::perms{0770});
 }
 
 }  // namespace

@@ -27,6 +27,12 @@ TEST(Times, AreTakenAsPeopleAndProgramsWriteThem) {
   EXPECT_EQ(reading_of("2027-07-01 12:00:07,311 Z"), "2027-07-01T12:00:07.311Z");
 }
 
+TEST(Times, WithNoYearAreNeverTakenForTheFuture) {
+  const FeedTime soon = parse_time("now") + 72h;
+  EXPECT_THAT(reading_of("31 Dec 23:50 UTC"),
+              testing::AnyOf(testing::HasSubstr("year"), testing::Lt(time_text(soon))));
+}
+
 TEST(Times, MayCountFromNow) {
   const FeedTime before = parse_time("now"), ago = parse_time("1h 30 minutes ago");
   const FeedTime midnight = parse_time("00:00Z"), yesterday = parse_time("yesterday noon Z"),

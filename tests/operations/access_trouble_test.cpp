@@ -7,9 +7,11 @@
 
 #include "api/state.h"
 #include "checkpoint/load.h"
+#include "feed/settings.h"
 #include "operations/bad_sector.h"
 #include "operations/fixture.h"
 #include "pager/pager.h"
+#include "wharf/feed.h"
 
 namespace wharf::test {
 namespace {
@@ -273,6 +275,31 @@ TEST_F(NoRoom, AFileSizeLimitIsAnErrorAndNoSignal) {
     ASSERT_EQ(setrlimit(RLIMIT_FSIZE, &limit), 0);
   };
   sweep(set_limit, [&] { set_limit(plenty); });
+}
+
+TEST_F(NoRoom, AFeedThatFilledTheDiskStillExpires) {
+  if (!may_mount()) GTEST_SKIP() << "mounts are not permitted here";
+  const TempDir small;
+  with_own_mounts([&] {
+    ASSERT_EQ(mount("none", small.path().c_str(), "tmpfs", 0, "size=2m"), 0);
+    Database database = Database::open(small.file(), tiny_options());
+    enable_feed(database);
+    const auto overwrite = [&](size_t bytes) { put_rows(database, "t", {{"k", std::string(bytes, 'x')}}); };
+    for (const size_t bytes : {300, 10}) {
+      while (!caught([&] { overwrite(bytes); }, Errc::no_space)) {
+      }
+    }
+    // A change of the limits through the API would itself try to trim.
+    Pager& pager = Database::State::engine_behind(database).pager();
+    txn::Chunker(pager).commit(*pager.lane(), [](txn::Chunk& pages) {
+      feed::Settings settings = feed::Settings::read(pages);
+      settings.keep_milliseconds = 1;
+      settings.write(pages);
+    });
+    std::this_thread::sleep_for(std::chrono::milliseconds(50));
+    EXPECT_NO_THROW(overwrite(300));
+    expect_sound(database);
+  });
 }
 
 TEST_F(NoRoom, ABackupOrRestoreThatRunsOutLeavesNoFileBehind) {

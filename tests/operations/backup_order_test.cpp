@@ -7,6 +7,7 @@
 #include "replica/copy_receiver.h"
 #include "replica/copy_sender.h"
 #include "replica/replica.h"
+#include "wharf/feed.h"
 
 namespace wharf::test {
 namespace {
@@ -166,6 +167,35 @@ TEST_F(BackupOrder, AnotherHostsIncrementReplacesNoLinkOfItsChain) {
   relay.begin_epoch(1, replica::Confirming::alone);
   EXPECT_THAT([&] { backup(b, file("tuesday"), {.since = since}); },
               FailsWith(Errc::invalid_argument, "builds on"));
+}
+
+TEST_F(BackupOrder, ASpareTakesIncrementsAfterACheckpoint) {
+  Database database = open("db");
+  enable_feed(database, {},
+              {.keep_age = std::chrono::milliseconds(1), .keep_bytes = {}});  // which leaves cleanup to do
+  set_day("db", "monday");
+  const uint64_t since = back_up("db", "monday", {.with_feed = true}).next_since;
+  set_day("db", "tuesday");
+  back_up("db", "tuesday", {.since = since, .with_feed = true});
+  restore({file("monday")}, file("spare"));
+  std::this_thread::sleep_for(std::chrono::milliseconds(50));
+  open("spare").checkpoint();
+  restore({file("tuesday")}, file("spare"));
+  EXPECT_EQ(day_in("spare"), "tuesday");
+}
+
+TEST_F(BackupOrder, ABackupAllowsDamageAfterAnotherDamagedTableWasDropped) {
+  for (const std::string table : {"dropped", "kept"}) {
+    Rows rows = numbered_rows(200, 50);
+    rows["large"] = std::string(5000, 'x');
+    rows[key_of(100)] = "to be damaged";
+    put_rows(open("db"), table, rows);
+  }
+  spoil_every(file("db"), "to be damaged");
+  Database database = open("db");
+  database.update([](Transaction& txn) { txn.drop_table(txn.create_table("dropped")); });
+  database.checkpoint();
+  EXPECT_NE(back_up("db", "damaged", {.allow_damage = true}).lost_pages, 0U);
 }
 
 TEST_F(BackupOrder, ABaseThatWasCutShortGivesNoTokenForAnIncrement) {

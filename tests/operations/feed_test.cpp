@@ -191,6 +191,15 @@ TEST_F(TinyFeed, HasTheCountOfCommits) {
   EXPECT_EQ(copy_.at("__lmdb__").at("commits"), counter(8));
 }
 
+TEST_F(TinyFeed, CountsTheCommitsToOtherTablesToo) {
+  put_rows(db(), "__lmdb__", {{"commits", counter(5)}});
+  put("k", "first");
+  Feed feed = db().feed(enable_feed(db(), {"__lmdb__"}));
+  put("k", "small");
+  put_rows(db(), "t", numbered_rows(3000, 50));
+  EXPECT_EQ(read_all(feed).size(), 2U);
+}
+
 TEST_F(TinyFeed, RebuildsTablesFromRandomWritesOfAllSizes) {
   put("before", "the feed");
   follow();

@@ -153,7 +153,7 @@ Exit read(const Program& program, const Arguments& given) {
       commit = feed.next(no_timeout);
     }
     if (commit == nullptr || commit->point.number > last || commit->time >= until) break;
-    if (given.label.value_or(commit->label) != commit->label) continue;
+    if (given.label.value_or(commit->label) != commit->label || commit->time < since) continue;
     lines.begin_commit(commit->point, commit);
     for (const RowChange& change : *commit) {
       check_not_stopped();

@@ -40,6 +40,17 @@ void add_trees_of(PageReader& pages, const LayerSet& set, std::set<uint64_t>& hi
   }
 }
 
+// For a full disk, which has no page for a new volume. Returns whether any commits were due.
+bool expire_feed_in_place(Lane& lane, Chunker& chunker, const Deadline& deadline) {
+  CommitNumber through = 0;
+  lane.pin(Start::ordered);
+  caught([&] { through = feed::last_to_expire(lane, feed_time_now()); }, Errc::corrupt, Errc::io);
+  lane.unpin();
+  for (bool is_done = through == 0; !is_done; is_done = is_done || deadline.passed())
+    chunker.commit(lane, [&](Chunk& pages) { is_done = feed::expire_through(pages, through); });
+  return through != 0;
+}
+
 // A damaged feed holds up no other cleanup. A check reports it.
 void trim_feed(Lane& lane, Chunker& chunker) {
   const uint64_t now = feed_time_now();
@@ -107,7 +118,7 @@ Drain Cleanup::finish(Lane& lane, const Deadline& call) {
   Chunker chunker(pager_, call);
   while (drain.chunk(lane, chunker, &sets)) {
   }
-  trim_feed(lane, chunker);
+  if (caught([&] { trim_feed(lane, chunker); }, Errc::no_space)) expire_feed_in_place(lane, chunker, call);
   for (std::vector<uint64_t> garbage = find_garbage(lane); !garbage.empty();) {
     free_chunk(lane, chunker, garbage);
   }
@@ -153,6 +164,24 @@ Drain Cleanup::drain_below(Lane& lane, const Deadline& call, uint32_t count) {
     call.check(pager_.path(), "earlier large transactions to be merged into their tables");
   lane.unpin();
   return drain;
+}
+
+bool Cleanup::make_room(Lane& lane, const Deadline& call) {
+  if (free_garbage(lane, call)) return true;
+  const auto feed_start = [&] {
+    lane.pin(Start::ordered);
+    const std::vector<tree::Volume> volumes = tree::list_volumes(lane);
+    return volumes.empty() ? 0 : volumes.front().after.number;
+  };
+  bool has_expired = false;
+  pager_.errors().attempt("cleanup.free", [&] {
+    const Deadline share = call.for_step(call.left() / 2);
+    Chunker chunker(pager_, call);
+    const CommitNumber start = feed_start();
+    has_expired = expire_feed_in_place(lane, chunker, share) && feed_start() != start;
+  });
+  lane.unpin();
+  return has_expired;
 }
 
 bool Cleanup::free_garbage(Lane& lane, const Deadline& call) {

@@ -30,6 +30,8 @@ class Cleanup {
   Drain drain_below(Lane& lane, const Deadline& call, uint32_t count);
   // Frees garbage within the call's time. Returns whether it freed any, and gives no Error.
   bool free_garbage(Lane& lane, const Deadline& call);
+  bool make_room(Lane& lane,
+                 const Deadline& call);  // the same, or else for the feed's commits that are past its limits
   // Does a chunk, if there is work that nobody else is getting on with. As a rule it reads only a clock.
   // That work may be what slowed the caller's transaction, so it goes on for up to as long again. If that is longer than a commit
   // should help, a thread drains the rest.

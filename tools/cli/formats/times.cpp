@@ -248,6 +248,8 @@ class WrittenTime {
     const year_month_day date{year_ ? year(*year_) : year_month_day(today).year(), month(month_.value_or(0)),
                               day(day_.value_or(0))};
     require(date.ok());
+    if (!year_ && sys_days(date) > today + days(1))
+      refuse("is ambiguous, since it may mean last year; give its year");
     if (weekday_ && weekday(*weekday_) != weekday(date))
       refuse("has a date that is not on that day of the week");
     return date;
