@@ -17,8 +17,18 @@ Two first tries failed, each for 400 seeds. Pausing the newcomer by name but wit
 `first_opener_ignores_joiner` nor `newcomer_out_of_reach_is_ignored`. Larger records in `cut-after-reset` did not catch
 `reuse_before_horizon_durable`.
 
-No planted bug removes only one of the flusher's two rechecks.
+No planted bug removed only one of the flusher's two rechecks, until 0.7 added `first_copy_without_recheck` and `twin_without_recheck`.
 
 Two more survived the next full run. `reuse_announced_block` needs a late write to each copy, so it now uses `two-sleeping-flushers`, and ignores every announcement.
 `joiner_needs_no_voucher` (once `trust_stale_shared_file`) is harmless beside a dead first opener, who offers the memory only when it is whole. It does harm
 when a newcomer sleeps before it has shown its address, and its session crashes, so `sleeping-newcomer` now does that too.
+
+## Masked by the fixes of 0.7
+
+A flusher that takes over now syncs between the copies, and every flush leaves a note in the main file's header. Six planted bugs then survived, or were not caught within minutes.
+
+| bug | what hid it | what catches it now |
+|---|---|---|
+| `flush_without_recheck`, `position_without_generation`, `twin_without_recheck` | A third recheck, after that sync | The engine has one recheck between the copies again, so the patches are unchanged |
+| `recovery_follows_orphan`, `reuse_before_horizon_durable` | The successor's sync left only one generation in flight | Two new scenarios pause the first flusher before it announces its sync. The second patch frees the segments at that earlier step |
+| `onlooker_ignores_unknown_segment` | The header's note tells the onlooker of the new records too | The patch removes both guards |

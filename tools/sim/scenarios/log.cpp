@@ -122,6 +122,16 @@ void garbled_after_reset(Plan& plan) {
                  {.step = "flush.before_sync", .fault = Fault::cut_power}};
 }
 
+// In these two the first flusher sleeps before it says that it syncs. So its successor does not sync between the copies,
+// and has several generations in flight.
+template <void (*scenario)(Plan&)>
+void with_early_sleeper(Plan& plan) {
+  scenario(plan);
+  for (Cue& cue : plan.script) {
+    if (cue.fault == Fault::pause) cue = {.step = "flush.before_twin", .fault = Fault::pause};
+  }
+}
+
 // One copy of the log goes bad, and after a recovery the other. Many sessions end before they have committed.
 void rotting_log(Plan& plan) {
   cast(plan, {2, 8, 12}, {{update, 6}, {checkpoint, 1}, {reopen, 1}, {read, 1}}, Ending::cut_power);
@@ -179,6 +189,8 @@ Scenarios log_scenarios() {
       {"troubled-company", troubled_company},
       {"cut-after-reset", cut_after_reset},
       {"garbled-after-reset", garbled_after_reset},
+      {"cut-before-any-sync", with_early_sleeper<cut_after_reset>},
+      {"garbled-before-any-sync", with_early_sleeper<garbled_after_reset>},
       {"archived-crash-loop", archived_crash_loop},
       {"evicted-after-lone-checkpoint", evicted_after_lone_checkpoint},
       {"rotting-log", rotting_log},
