@@ -98,7 +98,7 @@ std::vector<PageId> Patrol::unreadable_among(Lane& lane, const std::set<PageId>&
   std::vector<char> body(lane.body_bytes());
   for (const PageId id : pages) {
     if (caught([&] { lane.read_into(id, body); }, Errc::corrupt, Errc::io) ||
-        (report_again_at_ == 0 && sometimes("patrol.seems_damaged")))
+        sometimes("patrol.seems_damaged"))
       found.push_back(id);
   }
   const auto keep_used = [&] {

@@ -25,6 +25,7 @@ class Injector {
   void heal();                       // ends every pause and disk fault
   void stop();                       // and brings no more
   void start() { enabled_ = true; }  // again
+  bool is_enabled() const { return enabled_; }
   void kill(Process& process);
   void kill_all();
   void cut_power();
@@ -37,6 +38,8 @@ class Injector {
   bool disk_full() const;
   void note_io_error();
   bool has_had_io_error() const { return last_io_error_ != 0; }
+  // Of the log, at the last I/O error or eviction. Neither can put a later record in doubt.
+  uint64_t head_at_last_failure() const { return head_at_last_failure_; }
 
   // What has happened since a given time, or is still going on.
   bool disk_full_since(Nanos time) const { return disk_full_until_ >= time; }
@@ -73,6 +76,8 @@ class Injector {
   void stall();
   void fail_write_back();
   void evict();
+  void note_head_at_failure();
+  void note_unstored_bytes();
   int64_t draw_distance();
 
   World& world_;
@@ -94,6 +99,7 @@ class Injector {
   bool only_sync_fails_ = false;
   Nanos disk_full_until_ = 0;
   Nanos last_io_error_ = 0;
+  uint64_t head_at_last_failure_ = 0;
   Nanos last_kill_ = 0;
   std::vector<Nanos> stops_;  // the time of each pause and kill
 };

@@ -31,6 +31,7 @@ class LogRot {
 
  private:
   std::vector<StoredFile*> logs() const;
+  bool onlooker_rests_on_one_copy(std::string_view step);
   void rot(StoredFile& log);
 
   World& world_;
@@ -38,10 +39,10 @@ class LogRot {
   uint32_t copy_;
   bool has_rotted_ = false;
   bool awaits_mending_ = false;
-  bool is_only_copy_ =
-      false;  // the disk has failed to store the other for a recovery, so rot would make both bad
-  // From the last recovery: it came after the read, or the cache has an earlier repair that the disk failed to store.
-  bool may_have_hidden_damage_ = false;
+  // The disk has failed to store the other for a recovery, and none has mended it since. Rot would make both bad.
+  bool is_only_copy_ = false;
+  bool may_have_hidden_damage_ = false;  // from the last recovery, since it may have come after the read
+  uint64_t awaited_flush_ = 0;           // for an onlooker; 0 if none
 };
 
 }  // namespace wharf::sim

@@ -153,7 +153,7 @@ class Director {
   bool is_nobodys_log(const StoredFile& file) const {
     const std::string_view bytes(file.data(), file.size());
     const char* const header = world_.files.find(database_path)->file.data();
-    return file.name().find(log_ending) != std::string::npos &&
+    return file.has_lost_bytes() && file.name().find(log_ending) != std::string::npos &&
            file.name() !=
                log_path(database_path, load<InUseMark>(header + InUseMark::offset).log_suffix).text() &&
            bytes.find_first_not_of('\0') != std::string::npos && !has_segment_header(bytes);

@@ -48,6 +48,14 @@ uint64_t head_of_log(const StoredFile& shared_file) {
   return number_of(peek_position(state_of(shared_file).log.head));
 }
 
+uint64_t durable_end_of_log(const StoredFile& shared_file) {
+  return number_of(peek_position(state_of(shared_file).flush.durable));
+}
+
+uint64_t start_of_doubted_generation(const StoredFile& shared_file) {
+  return number_of(start_of(static_cast<Generation>(peek(state_of(shared_file).reset.damaged))));
+}
+
 uint64_t backlog_bytes(const StoredFile& shared_file) {
   const SharedState& state = state_of(shared_file);
   return bytes_between(state, peek_position(state.reset.horizon), peek_position(state.log.head));

@@ -10,6 +10,9 @@ namespace wharf::sim {
 
 bool is_an_onlookers(const StoredFile& memory);  // which is private, and lags behind the session's
 uint64_t head_of_log(const StoredFile& shared_file);
+uint64_t durable_end_of_log(const StoredFile& shared_file);
+// The latest in which the session has noted damage.
+uint64_t start_of_doubted_generation(const StoredFile& shared_file);
 // The bytes of log from the horizon to the head, less the generations that were skipped.
 uint64_t backlog_bytes(const StoredFile& shared_file);
 

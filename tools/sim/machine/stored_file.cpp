@@ -67,6 +67,7 @@ void StoredFile::before_change(uint64_t offset, uint64_t size) {
 }
 
 void StoredFile::restore(uint64_t sector, const Version& version) {
+  has_lost_bytes_ = true;
   std::memcpy(data_ + sector * sector_bytes, version.data(), sector_bytes);
 }
 
@@ -81,6 +82,7 @@ void StoredFile::resize(uint64_t size) {
 }
 
 void StoredFile::write(uint64_t offset, ByteSpan bytes) {
+  has_unfinished_write_ = true;
   allocate(offset, bytes.size());
   before_change(offset, bytes.size());
   std::memcpy(data_ + offset, bytes.data(), bytes.size());
@@ -147,6 +149,10 @@ bool StoredFile::failed_to_store(uint64_t offset, uint64_t size) const {
   return false;
 }
 
+bool StoredFile::has_unstored_sectors() const {
+  return std::ranges::any_of(unsynced_, [](const auto& entry) { return !entry.second.dirty; });
+}
+
 bool StoredFile::evict(Random& random) {
   const uint64_t kept_one_in = random.pick({0, 2});
   return 0 != std::erase_if(unsynced_, [&](const auto& entry) {
@@ -191,6 +197,7 @@ void StoredFile::cut_power(Random& random) {
     restore(sector, unsynced.earlier[chosen]);
   }
   unsynced_.clear();
+  has_lost_bytes_ |= surviving_size < size_;
   resize(surviving_size);
   durable_size_ = size_;
 }

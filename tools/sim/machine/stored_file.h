@@ -49,7 +49,10 @@ class StoredFile {
   uint64_t allocated_bytes() const { return boost::icl::length(allocated_); }
 
   // For Disk. Each call that writes makes one request, unless one for that offset is yet to be sent.
-  void note_unsent_write(uint64_t offset) { unsent_writes_.insert(offset); }
+  void note_unsent_write(uint64_t offset) {
+    unsent_writes_.insert(offset);
+    has_unfinished_write_ = false;
+  }
   uint64_t take_unsent_writes(uint64_t offset, uint64_t size);
   int64_t written_back_at = 0;  // when the last request that was sent is done
 
@@ -57,6 +60,7 @@ class StoredFile {
   bool dirty() const;
   void fail_write_back(Random& random);
   bool failed_to_store(uint64_t offset, uint64_t size) const;  // so that an eviction would change those bytes
+  bool has_unstored_sectors() const;
   bool evict(Random& random);                                  // whether anything was evicted
 
   // Damage: the sector turns to garbage, in the cache and in every version that the disk may hold.
@@ -64,6 +68,8 @@ class StoredFile {
   std::vector<uint64_t> dirty_sectors() const;
 
   void cut_power(Random& random);
+  // To damage, an eviction, a power cut or a write that was cut short.
+  bool has_lost_bytes() const { return has_lost_bytes_ || has_unfinished_write_; }
 
  private:
   using Version = std::array<char, sector_bytes>;
@@ -80,6 +86,8 @@ class StoredFile {
 
   std::string name_;
   bool in_memory_;
+  bool has_lost_bytes_ = false;
+  bool has_unfinished_write_ = false;
   char* data_;
   uint64_t size_ = 0;
   uint64_t durable_size_ = 0;

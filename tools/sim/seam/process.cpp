@@ -93,6 +93,7 @@ bool sometimes(const char* choice) {
   // That stands for a failed read, which together with a full disk rightly stops commits.
   if (std::string_view(choice) == "log.seems_damaged" && world.plan.may_have(sim::Fault::fill_disk))
     return false;
+  if (std::string_view(choice) == "patrol.seems_damaged" && !world.injector.is_enabled()) return false;
   if (!world.random.one_in(world.plan.unusual_one_in)) return false;
   if (std::string_view(choice) == "replica.undo_meets_damage" && !world.lets_host_forget()) return false;
   world.count("step.", choice);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "check/shared_state.h"
+
 namespace wharf::sim {
 namespace {
 
@@ -15,17 +17,22 @@ bool may_time_out(const World& world, const Attempt& attempt) {
 }
 
 // An onlooker cannot write again what the disk has failed to store, so that lasts until a writer does.
-bool onlooker_met_unstored_bytes(const World& world, const Error& error) {
-  const std::string_view text = error.what();
-  return world.scheduler.process().looks_on && world.injector.has_had_io_error() &&
-         (text.find("the disk failed to store") != std::string_view::npos ||
-          text.ends_with("failure of sync"));
+bool onlooker_met_unstored_bytes(const World& world, const Error& error, const Attempt& attempt) {
+  return world.scheduler.process().met_unstored_bytes_at >= attempt.start &&
+         std::string_view(error.what()).find("the disk failed to store") != std::string_view::npos;
 }
 
 // A failed call can put the log in doubt. Only a checkpoint and a new generation get past that, and those need room.
-bool full_disk_keeps_log_in_doubt(const World& world, const Error& error, const Attempt& attempt) {
+bool full_disk_keeps_log_in_doubt(World& world, const Error& error, const Attempt& attempt) {
+  const StoredFile* const memory = world.memory_of(world.scheduler.process());
   return std::string_view(error.what()).find("the log before it may be damaged") != std::string_view::npos &&
-         world.injector.disk_full_since(attempt.start) && world.injector.io_error_since(world.recovered_at);
+         world.injector.disk_full_since(attempt.start) && world.injector.io_error_since(world.recovered_at) &&
+         memory != nullptr && start_of_doubted_generation(*memory) <= world.injector.head_at_last_failure();
+}
+
+// They must have been in the way until the call's time was nearly up. The rest is for a recovery once they have gone.
+bool kept_out_by_paused_holders(const World& world, const Attempt& attempt) {
+  return world.scheduler.process().found_all_paused_at >= attempt.start + patient_timeout * 9 / 10;
 }
 
 // Only a call that writes, on a handle that came once the compaction had found itself alone, and only if someone
@@ -41,14 +48,14 @@ bool compaction_met_leaks(const World& world, const Error& error, const Attempt&
          world.hold_ups.leaks_since(attempt.start) >= 3;
 }
 
-bool excused(const World& world, const Error& error, const Attempt& attempt) {
+bool excused(World& world, const Error& error, const Attempt& attempt) {
   const Injector& injector = world.injector;
   const bool interrupted = world.scheduler.process().interrupted_at >= attempt.start;
   switch (error.code()) {
     case Errc::busy:
       return may_time_out(world, attempt) || injector.disk_full_since(attempt.start) ||
              (attempt.opening && injector.recovery_paused_since(attempt.start)) ||
-             world.scheduler.process().found_all_paused_at >= attempt.start ||
+             (attempt.opening && kept_out_by_paused_holders(world, attempt)) ||
              (attempt.may_wait_for_exclusive && injector.exclusive_paused_since(attempt.start)) ||
              held_up_by_truncate(world, attempt);
     case Errc::outcome_unknown:  // not for a full disk: a commit makes sure of its space first
@@ -67,7 +74,7 @@ bool excused(const World& world, const Error& error, const Attempt& attempt) {
              world.scheduler.process().sync_lacked_space_at >= attempt.start;
     case Errc::io:
       return injector.io_error_since(attempt.start) || compaction_met_leaks(world, error, attempt) ||
-             onlooker_met_unstored_bytes(world, error);
+             onlooker_met_unstored_bytes(world, error, attempt);
     case Errc::snapshot_expired:
       return world.plan.retention_is_tight() || disk_trouble(world, attempt);
     case Errc::not_found:

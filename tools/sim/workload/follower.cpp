@@ -2,6 +2,7 @@
 
 #include "base/bytes.h"
 #include "workload/data.h"
+#include "workload/excuses.h"
 #include "world.h"
 
 namespace wharf::sim {
@@ -47,7 +48,7 @@ bool Follower::catch_up(Database& database, Copy& copy, Point until) {
   } catch (const Error& error) {
     const bool is_foreign = error.code() == Errc::invalid_argument;
     const bool is_forgotten = error.code() == Errc::outcome_unknown &&
-                              (world_.injector.has_had_io_error() || world_.injector.disk_full_since(1));
+                              says_forgotten(error) && has_forgotten_epochs(world_);
     if (error.code() != Errc::feed_expired && !is_foreign && !is_forgotten) throw;
     world_.count("feed.", to_string(error.code()));
     const FeedStatus status = feed_status(database);
