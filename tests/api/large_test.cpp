@@ -98,6 +98,11 @@ TEST_F(Large, KilledAfterPublishingItIsFinishedInTheBackgroundOnceItHasSlowedACo
     lane->pin(Start::ordered);
     return txn::PublishedSets::read(*lane).oldest_first().empty();
   }));
+  // That thread only drains. Later commits free what it has left of the hidden trees.
+  EXPECT_TRUE(eventually([&] {
+    put(key_of(1999), after()[key_of(1999)]);
+    return hidden_trees() == 0;
+  }));
   EXPECT_EQ(rows(), after());
 }
 

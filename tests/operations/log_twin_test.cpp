@@ -250,6 +250,19 @@ TEST_P(LogTwin, AnUnreadableLastCommitBesideADamagedCopyIsNoTear) {
   expect_every_row(database);
 }
 
+TEST_P(LogTwin, ADamagedBlockBesideAnUnreadableOneCallsForAnotherTryAndNoSalvage) {
+  commit_and_crash();
+  crash_after(path_, options_, [](Database& database) { put_rows(database, "late", {{"key", "value"}}); });
+  const uint64_t place = place_of(rows_.size() - 1) / block * block;
+  overwrite(log_, place, std::string(block, '#'));
+  {
+    const BadSector bad(log_, other_copy(place, segment_bytes));
+    EXPECT_THAT([&] { open(); }, FailsWith(Errc::io, "cannot be read"));
+  }
+  Database database = open();
+  expect_every_row(database);
+}
+
 TEST(LogFlush, ThatTakesOverFromOneThatHasSyncedStoresOneCopyBeforeItWritesTheOther) {
   const TempDir dir;
   Database database = Database::open(dir.file());

@@ -233,6 +233,24 @@ TEST_F(Nodes, TheLogKeepsAboutWhatItIsToldToAndWhatIsHeld) {
   EXPECT_LT(bytes, keep_bytes * 2);
 }
 
+TEST_F(Nodes, TheKeptLogOfLoneCommitsTakesAboutSixTimesItsSetting) {
+  constexpr uint32_t segment_bytes = 256 << 10, keep_bytes = segment_bytes;
+  const TempDir dir;
+  Node node(dir.file(), {.geometry = {.segment_bytes = segment_bytes}, .local_reads = true});
+  node.relay.set_log_keep_bytes(keep_bytes);
+  node.relay.begin_epoch(1, Confirming::alone);
+  const Region& region = pager_of(node.db).log().region();
+  for (int segments = 0; segments < 16; ++segments) {
+    node.db.checkpoint();
+    const Generation present = generation_of(region->log.head.key());
+    for (uint64_t round = 0; generation_of(region->log.head.key()) == present; ++round)
+      put_rows(node.db, "t", {{"key", key_of(round)}});
+  }
+  EXPECT_GT(node.db.stats().kept_log_bytes, keep_bytes);
+  // It rounds up to whole segments, and has yet to judge those that the last checkpoints passed.
+  EXPECT_LE(node.db.stats().kept_log_bytes, 6 * keep_bytes + 3 * segment_stride(segment_bytes));
+}
+
 TEST_F(Nodes, TheKeptLogCanBeLongerThanTheTableOfGenerations) {
   start_lagging();
   a().relay.set_log_keep_bytes(uint64_t{1} << 30);

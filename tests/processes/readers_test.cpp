@@ -168,7 +168,10 @@ TEST_F(LongReader, TheNewestOfManySurvivesEveryCheckpointThatAddsLittle) {
     if (turn % 3 != 2) continue;
     database.checkpoint();
     ASSERT_EQ(leaked[turn - 1].get(table, "0"), std::string(200, static_cast<char>(turn - 1)));
+    ASSERT_LE(database.stats().retained_bytes,
+              options_.retained_bytes_max + 4 * options_.geometry.segment_bytes);
   }
+  EXPECT_LE(std::filesystem::file_size(path_), 3 * options_.retained_bytes_max);
   EXPECT_EQ(error_of([&] { (void)leaked[0].get(table, "0"); }), Errc::snapshot_expired);
 }
 
