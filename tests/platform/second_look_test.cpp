@@ -11,8 +11,9 @@ namespace {
 
 TEST(SecondLook, ALostTicketIsReportedAsLostThoughTheFilesFailJustAfter) {
   const TempDir dir;
-  const Ticket foreign =
-      Database::open(dir.file("other")).update_deferred([](Transaction& change) { change.create_table("t"); });
+  const Ticket foreign = Database::open(dir.file("other")).update_deferred([](Transaction& change) {
+    change.create_table("t");
+  });
   put_rows(Database::open(dir.file()), "t", {{"key", "value"}});
   Child reader([&] {
     Database onlooker = open_as_onlooker(dir.file());

@@ -1,3 +1,4 @@
+#include "gateway/long_waits.h"
 #include "gateway/tally.h"
 #include "tests/fixture.h"
 
@@ -60,6 +61,16 @@ TEST_F(StalledWriter, UnservedArrivalsCountWithTheWaitTheyReached) {
   EXPECT_NEAR(figures["p50_ms"], 5000, 300);
   EXPECT_NEAR(figures["max_ms"], 10'000, 20);
   EXPECT_EQ(figures["rate_holds"], false);
+}
+
+TEST_F(StalledWriter, EveryWaitForOneSlowSyncIsBlamedOnItFromTheFirst) {
+  LongWaits waits(board_, board_.slots[0]);
+  board_.start_ns = now_ns();
+  for (uint64_t due_ns = 0; due_ns < second_ns; due_ns += 100 * millisecond_ns) {
+    board_.syncs.record(due_ns, due_ns + 50 * millisecond_ns);
+    waits.note(board_.start_ns + due_ns, board_.start_ns + due_ns + 60 * millisecond_ns);
+  }
+  EXPECT_EQ(tally_long_waits(board_), (Json{{"sync", {{"count", 10}, {"max_ms", 60}}}}));
 }
 
 TEST_F(StalledWriter, AnAbsenceDropsWhatFallsInItAndLeavesOutOnlyWhatCameBefore) {

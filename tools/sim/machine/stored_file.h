@@ -61,7 +61,7 @@ class StoredFile {
   void fail_write_back(Random& random);
   bool failed_to_store(uint64_t offset, uint64_t size) const;  // so that an eviction would change those bytes
   bool has_unstored_sectors() const;
-  bool evict(Random& random);                                  // whether anything was evicted
+  bool evict(Random& random);  // whether anything was evicted
 
   // Damage: the sector turns to garbage, in the cache and in every version that the disk may hold.
   void garble(uint64_t sector, Random& random);

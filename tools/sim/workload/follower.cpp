@@ -47,8 +47,8 @@ bool Follower::catch_up(Database& database, Copy& copy, Point until) {
     return true;
   } catch (const Error& error) {
     const bool is_foreign = error.code() == Errc::invalid_argument;
-    const bool is_forgotten = error.code() == Errc::outcome_unknown &&
-                              says_forgotten(error) && has_forgotten_epochs(world_);
+    const bool is_forgotten =
+        error.code() == Errc::outcome_unknown && says_forgotten(error) && has_forgotten_epochs(world_);
     if (error.code() != Errc::feed_expired && !is_foreign && !is_forgotten) throw;
     world_.count("feed.", to_string(error.code()));
     const FeedStatus status = feed_status(database);
