@@ -6,6 +6,7 @@ namespace wharf::cluster {
 namespace {
 
 constexpr uint64_t room_bytes_min = 1 << 20;
+constexpr int looks_max = 10;
 
 std::string probe(const std::string& path, bool writes) try {
   const platform::File file = replica::open_private_file(path);
@@ -22,7 +23,11 @@ std::string probe(const std::string& path, bool writes) try {
 
 void DiskProbe::tend(uint64_t durable) {
   if (probe_.valid()) {
-    if (probe_.wait_for(std::chrono::seconds(0)) != std::future_status::ready) return;
+    if (probe_.wait_for(std::chrono::seconds(0)) != std::future_status::ready) {
+      if (++looks_ > looks_max) failure_ = "it does not answer";
+      return;
+    }
+    looks_ = 0;
     const std::string failure = probe_.get();
     failure_ = std::exchange(has_failed_, !failure.empty()) ? failure : "";
   }

@@ -14,12 +14,15 @@ class DiskProbe {
 
   // Call it about once a second, with the last durable commit. It never waits, and writes only if that stands still.
   void tend(uint64_t durable);
-  const std::string& failure() const { return failure_; }  // empty unless the last two probes have failed
+  const std::string& failure() const {
+    return failure_;
+  }  // empty unless two probes have failed, or one hangs
 
  private:
   std::string path_;
   std::future<std::string> probe_;
   uint64_t durable_ = 0;
+  int looks_ = 0;  // at the probe that is under way
   bool has_failed_ = false;
   std::string failure_;
 };

@@ -1,7 +1,7 @@
 # A cluster's hosts answered and confirmed alone
 
 Testers, which are models, found these. The tests are in `tests/cluster/one_history_test.cpp`, and that of the restored primary is in
-`protocol_test.cpp`. They pass, and were not run without the fixes.
+`protocol_test.cpp`. They pass, and were not run without the fixes. The testers' scripts failed before the fixes, and pass with them.
 
 | how it showed | cause | fix and cost |
 |---|---|---|

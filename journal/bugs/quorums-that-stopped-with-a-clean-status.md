@@ -11,9 +11,9 @@ Testers, which are models, found these. The tests are in `tests/cluster/protocol
 | Two sound hosts of three stayed stopped | To take a member back needed both voters | A winner adds the members that it reaches. One that had lost every link still needs `vouch`, since it cannot tell that from a restore | the same, and `AnUnsureOneOfTwoVoters…` |
 | With etcd down, a pause of the primary's relay stopped commits | Its session ended with its links | The spare's links prove the new ones | `ARelayThatWakes…` |
 | `remove` during an upgrade stopped the relays of 0.6 | They cannot read a list of removed hosts | The primary writes none while it has such a peer | `ARemovalLeavesTheRecordReadable…` |
-| `promote` ousted a quorum whose winners were waiting for a preferred host | It waited 3 s for a primary to be named | Winners are enough to refuse it | the tester's script only |
+| `promote` ousted a quorum whose winners were waiting for a preferred host | It waited 3 s for a primary to be named | Winners are enough to refuse it | `PromoteIsRefusedWhileTheWinners…` |
 | `switch` called a dead host the primary | It believed etcd's record | Unless an epoch has opened meanwhile, this host's relay must be or hear that primary | `ASwitchToADeadPrimaryFails` |
-| After a relay's restart, a standby's lag counted from zero | It went by when the relay first saw a commit | Such a lag is unknown, and is a problem | the tester's script only |
+| After a relay's restart, a standby's lag counted from zero | It went by when the relay first saw a commit | Such a lag is unknown, and is a problem | `ALagFromBeforeTheRelaysStart…` |
 
 The first rule for adding members let a winner make an empty host a voter when the old voters would have done. One lost disk then stopped the cluster, in seed 10150 of the protocol's simulator, which is now a test.
 With the new rule for reports, the model holds for three epochs with changing voters: with two commits, with a fresh reader, with a lost disk, and with a restored machine (104 million states). It has three nodes, so four and five rest on the simulator.

@@ -3,7 +3,9 @@
 
 #include "files/quorum_file.h"
 #include "fleet.h"
+#include "host/glance.h"
 #include "host/real_engine.h"
+#include "net/tls.h"
 #include "refusals.h"
 
 namespace wharf::cluster::test {
@@ -317,6 +319,34 @@ TEST_F(OneHistory, ASwitchToADeadPrimaryFails) {
   a_.expect_command({"switch", "--to", "a"}, 0, "is the primary");
   a_.kill();
   EXPECT_EQ(run({WHARF_COMMAND, "cluster", "switch", a_.path(), "--to", "a", "--timeout", "0.2"}).status, 4);
+}
+
+TEST_F(OneHistory, PromoteIsRefusedWhileTheWinnersWaitForAPreferredHost) {
+  for (Site* host : {&a_, &b_, &c_})
+    host->relay_options.insert(host->relay_options.end(), {"--failover-after", "3600"});
+  init_quorum();
+  start_all("voters    a, b, c");
+  Etcd etcd(etcd_.value().options(), glance_at(a_.path()).database);
+  c_.stop();
+  create_key_file(directory_.file("other-key"));
+  c_.use_key(directory_.file("other-key"));  // which cuts it off
+  c_.start();
+  c_.await_status(1, "must reach etcd and another member");
+  etcd.update([](Record& record) { record.switch_to("c"); });
+  EXPECT_THAT(run({WHARF_COMMAND, "cluster", "promote", c_.path(), "--accept-loss"}).output,
+              HasSubstr("can still elect"));
+}
+
+TEST_F(OneHistory, ALagFromBeforeTheRelaysStartIsNotKnown) {
+  Database database = a_.open();
+  database.update(
+      [](Transaction& each) { each.put(each.create_table("large"), "k", std::string(4 << 20, 'v')); });
+  a_.expect_command({"init", "--lagging", "--key-out", key_}, 0, "");
+  a_.relay_options = {"--copy-rate", "1000"};
+  a_.start();
+  b_.start();
+  b_.await_status(1, "copying");
+  EXPECT_THAT(b_.command({"status", "--json"}).output, HasSubstr("\"lag_seconds\": null"));
 }
 
 }  // namespace
