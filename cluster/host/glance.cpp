@@ -10,7 +10,8 @@
 namespace wharf::cluster {
 
 bool has_database_at(const std::filesystem::path& path) {
-  const std::optional<platform::File> file = platform::File::open(path.string(), platform::Access::read);
+  const std::optional<platform::File> file =
+      platform::File::open(platform::resolve_path(path.string()), platform::Access::read);
   return file && file->status().size != 0;
 }
 

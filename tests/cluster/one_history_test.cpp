@@ -349,5 +349,13 @@ TEST_F(OneHistory, ALagFromBeforeTheRelaysStartIsNotKnown) {
   EXPECT_THAT(b_.command({"status", "--json"}).output, HasSubstr("\"lag_seconds\": null"));
 }
 
+TEST_F(OneHistory, ADatabaseIsFoundThroughALinkAndNoneThroughOneThatDangles) {
+  fs::create_symlink(a_.path(), b_.path());
+  EXPECT_TRUE(has_database_at(b_.path()));
+  a_.remove_database();
+  EXPECT_FALSE(has_database_at(b_.path()));
+  EXPECT_FALSE(has_database_at(directory_.file("no-folder/yard.db")));
+}
+
 }  // namespace
 }  // namespace wharf::cluster::test
