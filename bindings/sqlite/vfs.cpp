@@ -10,6 +10,7 @@
 #include "sqlite/errors.h"
 #include "sqlite/files.h"
 #include "sqlite/handles.h"
+#include "wharf/files.h"
 
 SQLITE_EXTENSION_INIT1
 
@@ -78,12 +79,24 @@ int open(sqlite3_vfs* /*vfs*/, const char* path, sqlite3_file* file, int flags, 
   return system_vfs->xOpen(system_vfs, path, file, flags, granted);
 }
 
+// SQLite reads links by itself, so neither the kernel nor the engine would judge them.
+int full_pathname(sqlite3_vfs* /*vfs*/, const char* path, int room, char* out) {
+  const int code = system_vfs->xFullPathname(system_vfs, path, room, out);
+  if (code != SQLITE_OK_SYMLINK) return code;
+  return guarded(SQLITE_CANTOPEN, [&] {
+    const std::string resolved = resolve_links(path);
+    sqlite3_snprintf(room, out, "%s", resolved.c_str());
+    return std::ssize(resolved) < room ? code : SQLITE_CANTOPEN;
+  });
+}
+
 void make_vfs() {
   system_vfs = sqlite3_vfs_find("unix");
   wharf_vfs = *system_vfs;
   wharf_vfs.zName = "wharf";
   wharf_vfs.szOsFile = std::max<int>(system_vfs->szOsFile, sizeof(File));
   wharf_vfs.xOpen = open;
+  wharf_vfs.xFullPathname = full_pathname;
   wharf_vfs.xDelete = [](sqlite3_vfs*, const char* path, int syncs) {
     return Handle::names_a_journal(path) ? SQLITE_OK : system_vfs->xDelete(system_vfs, path, syncs);
   };

@@ -19,6 +19,15 @@ namespace wharf {
 [[nodiscard]] WHARF_API Database open_by_trusted_links(const std::filesystem::path& path,
                                                        const Options& options = {});
 
+// For a library that opens files by name, and would follow any link. They give the path without links, if Database::open
+// would follow those, or if they are trusted. The file need not exist.
+[[nodiscard]] WHARF_API std::filesystem::path resolve_links(const std::filesystem::path& path);
+[[nodiscard]] WHARF_API std::filesystem::path resolve_trusted_links(const std::filesystem::path& path);
+
+// For rows that are copied into a file which exists. Errc::invalid_argument if others may have put it there, and it is one
+// of theirs or has readers whom `source` lacks. This drops any fcntl lock that the program has on either.
+WHARF_API void check_may_copy_into(const std::filesystem::path& target, const std::filesystem::path& source);
+
 // A new file for rows that are copied or exported. Nobody can read it who cannot read their source, and it gets its name
 // only once it is whole and durable. Destroying it first removes it. It follows only trusted links.
 class WHARF_API ExportFile {

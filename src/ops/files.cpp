@@ -33,6 +33,22 @@ Database open_by_trusted_links(const std::filesystem::path& path, const Options&
   return Database::State::open(Location::judged(platform::resolve_source(path)), options);
 }
 
+std::filesystem::path resolve_links(const std::filesystem::path& path) {
+  return platform::resolve_path(path.native()).text();
+}
+
+std::filesystem::path resolve_trusted_links(const std::filesystem::path& path) {
+  return platform::resolve_source(path).text();
+}
+
+void check_may_copy_into(const std::filesystem::path& target, const std::filesystem::path& source) {
+  const platform::File into = open_existing(platform::resolve_source(target));
+  const platform::File from = open_existing(platform::resolve_source(source));
+  if (platform::may_get_rows(platform::how_placed(target, into), into.has_other_readers_than(from))) return;
+  fail(Errc::invalid_argument, into.path(), "is another user's, or is more open than ", from.path(),
+       ", and others could have given it that name; choose a new name");
+}
+
 struct [[gnu::visibility("hidden")]] ExportFile::State {
   PendingFile& unpublished() {
     if (pending->has_name()) fail(Errc::invalid_argument, path, "has been published already");

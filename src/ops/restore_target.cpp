@@ -25,7 +25,7 @@ void check_rights_may_be_kept(const File& file, Placed placed, std::span<const F
   const auto is_more_private = [&](const File* backup) { return file.has_other_readers_than(*backup); };
   const bool is_more_open =
       backups.empty() ? !file.status().is_private : std::ranges::any_of(backups, is_more_private);
-  if (placed == Placed::by_its_owner || (placed == Placed::by_anyone && !is_more_open)) return;
+  if (platform::may_get_rows(placed, is_more_open)) return;
   fail(Errc::invalid_argument, file.path(),
        placed == Placed::by_a_stranger ? concat("belongs to user ", file.status().owner)
                                        : "can be read by users who may be unable to read the backup",

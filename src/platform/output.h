@@ -28,6 +28,10 @@ enum class Placed {
   by_a_stranger  // others can, and the file or a link to it is one of theirs
 };
 Placed how_placed(const std::string& path, const File& file);
+// Whoever chose which file has the name would also choose who reads the rows.
+inline bool may_get_rows(Placed placed, bool is_more_open_than_source) {
+  return placed == Placed::by_its_owner || (placed == Placed::by_anyone && !is_more_open_than_source);
+}
 
 // Like rename_file, but false if a file has that name.
 [[nodiscard]] bool rename_to_free_name(const Path& from, const Path& to);

@@ -75,7 +75,23 @@ converting() {
   same "$(find . -name 'none*' -o -name '*partial*')" ""
 }
 
+strangers() {
+  sqlite3 private.old "$fill"
+  chmod 600 private.old
+  mkdir -m 1777 shared
+  install -m 644 /dev/null shared/open.db
+  refused 2 'is more open than' "$wharf" import shared/open.db private.old
+  ln -s ../victim.db shared/planted.db
+  chown -h 65534 shared/planted.db || return 0
+  refused 1 "another user's symbolic link" preloaded sqlite3 shared/planted.db "$fill"
+  same "$(find . -name 'victim*')" ""
+  ln -s ../own.db shared/link.db
+  preloaded sqlite3 shared/link.db "$fill"
+  same "$("$wharf" tables own.db)" sqlite.pages
+}
+
 case $1 in
+  strangers) strangers ;;
   loading) loading ;;
   converting) converting ;;
   *) exit 2 ;;

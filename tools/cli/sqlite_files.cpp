@@ -18,12 +18,30 @@ constexpr int busy_timeout_ms = 10'000;
   throw Error(code, fmt::format("{}: {}", file, message));
 }
 
+// Its database is a private file with no name in that directory, which nobody can swap and no kill leaves behind.
+const char* scratch_vfs(const fs::path& directory) {
+  static sqlite3_vfs* const base = sqlite3_vfs_find("unix-none");
+  static sqlite3_vfs vfs = *base;
+  vfs.zName = "scratch";
+  vfs.xOpen = [](sqlite3_vfs*, const char*, sqlite3_file* file, int, int* granted) {
+    constexpr int flags = SQLITE_OPEN_TEMP_DB | SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE |
+                          SQLITE_OPEN_EXCLUSIVE | SQLITE_OPEN_DELETEONCLOSE;
+    return base->xOpen(base, nullptr, file, flags, granted);
+  };
+  vfs.xAccess = [](sqlite3_vfs*, const char*, int, int* result) { return *result = 0, SQLITE_OK; };
+  vfs.xDelete = [](sqlite3_vfs*, const char*, int) { return SQLITE_OK; };
+  sqlite3_vfs_register(&vfs, 0);
+  sqlite3_temp_directory = sqlite3_mprintf("%s", directory.c_str());
+  return vfs.zName;
+}
+
 class Connection {
  public:
   // It may have to write, to finish what a crash left.
-  Connection(const std::string& path, const char* vfs) : path_(path) {
+  Connection(const std::string& path, const char* vfs = nullptr) : path_(path) {
     sqlite3* opened = nullptr;
-    const int code = sqlite3_open_v2(fs::absolute(path).c_str(), &opened, SQLITE_OPEN_READWRITE, vfs);
+    const int code = sqlite3_open_v2(resolve_trusted_links(path).c_str(), &opened,
+                                     SQLITE_OPEN_READWRITE | SQLITE_OPEN_NOFOLLOW, vfs);
     connection_.reset(opened);
     check(code);
     sqlite3_busy_timeout(opened, busy_timeout_ms);
@@ -88,8 +106,8 @@ class Connection {
 // A first opener makes a database of an empty file, and keeps its rights.
 void create_for_import(const std::string& target, const std::string& source) {
   ExportFile empty(target, source);
-  Connection(source, nullptr).begin_reading();  // so that a wrong source leaves no database
-  if (fs::exists(target)) return;
+  Connection(source).begin_reading();  // so that a wrong source leaves no database
+  if (fs::exists(target)) return check_may_copy_into(target, source);
   fs::permissions(empty.temporary_path(), fs::perms::owner_write,
                   fs::perm_options::add | fs::perm_options::nofollow);
   empty.publish();
@@ -101,16 +119,15 @@ Exit import_file(const Program& program, const std::string& name) {
     fail(Errc::not_found, name,
          "there is no such file; name the Wharf database first, and then the SQLite file");
   create_for_import(program.path(), name);
-  Connection source(name, nullptr);
+  Connection source(name);
   const uint64_t size = source.begin_reading();
   Database database = program.open(Program::Use::create);
   const Table table = database.table(sqlite::table_name);
   if (database.snapshot().scan(table).first())
     fail(Errc::invalid_argument, program.path(), "holds a SQL database already; import to a new name");
 
-  std::optional<ExportFile> scratch;
   if (source.has_commits_in_log()) {
-    Connection copy(scratch.emplace(program.path()).temporary_path(), "unix-none");
+    Connection copy(program.path(), scratch_vfs(resolve_trusted_links(program.path()).parent_path()));
     copy.copy_from(source);
     source = std::move(copy);
   }
