@@ -77,7 +77,9 @@ void Forecast::note_write() {
 void Forecast::end(bool held_others_up) {
   reads_in_a_row_ = std::min<uint32_t>(reads_in_a_row_ + 1, reads_of_a_reader);
   if (!first_query_) return;
-  if (const uint16_t reads = reads_after(*first_query_); reads < reads_of_a_reader)
+  const uint16_t reads = reads_after(*first_query_);
+  if (reads == has_written && held_others_up) set_reads_after(*first_query_, reads_of_a_reader);
+  if (reads < reads_of_a_reader)
     set_reads_after(*first_query_, reads + (held_others_up ? reads_of_a_reader / 2 : 1));
   first_query_.reset();
 }

@@ -14,6 +14,7 @@ using Clock = std::chrono::steady_clock;
 // So that a crowd of long reports cannot fill the line for as long as writers usually wait.
 constexpr auto guess_wait_max = 2s;
 constexpr auto long_turn = 100ms;
+constexpr auto long_wait = 1s;
 
 }  // namespace
 
@@ -107,20 +108,23 @@ bool MainFile::try_take_turn(std::chrono::nanoseconds& granted) {
   const Intent intent = forecast_.begin(*connection_);
   if (intent == Intent::reads || (forecast_.began_with_query() && handle_.this_thread_is_writing()))
     return false;
-  const auto give_up_at = intent == Intent::writes ? Clock::time_point::max() : Clock::now() + guess_wait_max;
+  const Clock::time_point asked_at = Clock::now();
+  const auto give_up_at = intent == Intent::writes ? Clock::time_point::max() : asked_at + guess_wait_max;
   const auto more_time = [&] {
     const std::chrono::nanoseconds more = Clock::now() < give_up_at ? busy_handler_.more_time() : 0ns;
     granted += more;
     return more;
   };
   try {
-    if (!try_begin_writing(more_time)) return false;
+    const bool has_turn = try_begin_writing(more_time);
+    // A query that has led to a write loses its turns only in a crowd.
+    const bool is_crowded = Clock::now() - asked_at > long_wait;
+    if (intent == Intent::may_write ? has_turn : is_crowded) guessed_at_ = Clock::now();
+    return has_turn;
   } catch (const Error& error) {
     if (error.code() != Errc::not_primary) throw;
     return false;
   }
-  if (intent == Intent::may_write) took_turn_at_ = Clock::now();
-  return true;
 }
 
 // False if others keep the turn until `more_time` gives no more.
@@ -133,7 +137,10 @@ bool MainFile::try_begin_writing(const std::function<std::chrono::nanoseconds()>
   };
   try {
     Transaction writer =
-        handle_.database().begin_exclusive({.tentative = true, .timeout = 0ns, .more_time = ask});
+        handle_.database().begin_exclusive({.tentative = true,
+                                            .passes_tentative = !forecast_.began_with_query(),
+                                            .timeout = 0ns,
+                                            .more_time = ask});
     file_.open(writer);
     writer_ = std::move(writer);
   } catch (const Error& error) {
@@ -174,7 +181,7 @@ void MainFile::become_reader() {
 int MainFile::unlock(int level) {
   if (level >= level_) return SQLITE_OK;
   level_ = level;
-  const bool was_long = took_turn_at_ && Clock::now() - *std::exchange(took_turn_at_, {}) > long_turn;
+  const bool was_long = guessed_at_ && Clock::now() - *std::exchange(guessed_at_, {}) > long_turn;
   if (level != SQLITE_LOCK_NONE) {
     if (writer_) become_reader();
     return SQLITE_OK;

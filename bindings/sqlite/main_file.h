@@ -65,7 +65,7 @@ class MainFile {
   std::optional<Snapshot> snapshot_;
   std::optional<Transaction> writer_;
   int level_ = SQLITE_LOCK_NONE;
-  std::optional<std::chrono::steady_clock::time_point> took_turn_at_;  // on a guess
+  std::optional<std::chrono::steady_clock::time_point> guessed_at_;  // that this transaction will write
   std::string journal_;  // serves only savepoints and rollbacks, so it need not outlive the process
 };
 

@@ -231,6 +231,9 @@ struct ExclusiveOptions {
   // For one that may turn out only to read. Until it is confirmed or commits, others wait for it for only 0.25 s. In
   // turn, it waits up to 0.5 s for other tentative ones, whatever its timeout.
   bool tentative = false;
+  // For a tentative one that will probably write. Once other tentative ones have held it up for 0.25 s, it leaves the line
+  // and goes next.
+  bool passes_tentative = false;
   // The longest wait for other transactions, in place of Options::timeout.
   std::optional<std::chrono::nanoseconds> timeout;
   // If set, asked whenever that time is up. The wait goes on in its place for as long as it says, until it says 0.

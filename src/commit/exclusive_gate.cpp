@@ -64,7 +64,7 @@ ExclusiveGate::ExclusiveGate(const Region& region, HandleLifeline& lifeline, uin
       stopwatch_(stopwatch),
       name_(region.incarnation() << 32 | (slot + 1)) {}
 
-void ExclusiveGate::acquire(const Deadline& deadline, bool tentatively) {
+void ExclusiveGate::acquire(const Deadline& deadline, bool tentatively, bool may_pass) {
   if (held_as_ != 0) return;
   const uint64_t name = name_ | lifeline_.hold() << 16 | (tentatively ? tentative_bit : 0);
   const ScopeExit unless_held([&]() noexcept {
@@ -74,7 +74,7 @@ void ExclusiveGate::acquire(const Deadline& deadline, bool tentatively) {
     lifeline_.release();
   });
   if (tentatively) outwaits_tentative_until_ = platform::now() + 2 * tentative_hold_max;
-  wait_in_line(place_.emplace(region_), deadline);
+  wait_in_line(place_.emplace(region_), deadline, may_pass);
   do {
     wait_until_open(deadline);
     make_way_for_heir(deadline);
@@ -88,17 +88,22 @@ void ExclusiveGate::acquire(const Deadline& deadline, bool tentatively) {
 
 // Staying awake pays only behind quick transactions, and we take those ahead to be like our own. One whose time is up
 // tries an open gate out of turn, since those ahead may all be dead.
-void ExclusiveGate::wait_in_line(GatePlace& place, const Deadline& deadline) {
+void ExclusiveGate::wait_in_line(GatePlace& place, const Deadline& deadline, bool may_pass) {
+  Nanos held_up = 0;  // by tentative holders
   const Spinner spinner(region_->flush.spin);
   const auto is_at_front = [&] { return place.is_at_front(); };
   for (bool may_spin = typical_hold_ < line_spin_max / 2; !is_at_front();) {
     const uint64_t holder = region_->gate.holder.load();
     if (holder == 0 && deadline.passed()) return;
+    if (held_up >= tentative_hold_max) return;
     if (holder != 0 && !try_evict(holder, deadline.passed())) check(deadline, holder);
     if (place.is_near_front() && std::exchange(may_spin, false) && spinner.is_allowed()) {
       spinner.until(is_at_front, line_spin_max);
     } else {
+      const bool counts = may_pass && (holder & tentative_bit) != 0;
+      if (counts) held_up -= platform::now();
       place.rest(std::max(deadline.left(), probe_after));
+      if (counts) held_up += platform::now();
     }
   }
 }

@@ -41,7 +41,7 @@ class ExclusiveGate {
 
   // Once this returns, and until `release` or this process's death, no other lane orders a commit.
   // No caller starves. Errc::busy names the holder.
-  void acquire(const Deadline& deadline, bool tentatively = false);
+  void acquire(const Deadline& deadline, bool tentatively = false, bool may_pass = false);
   // Makes a tentative hold firm. False if it has been lost, or there is no hold.
   bool confirm();
   void release() noexcept;
@@ -58,7 +58,7 @@ class ExclusiveGate {
   static std::optional<uint32_t> holder(const Region& region);
 
  private:
-  void wait_in_line(GatePlace& place, const Deadline& deadline);
+  void wait_in_line(GatePlace& place, const Deadline& deadline, bool may_pass);
   void sleep_while_held(uint64_t holder, const Deadline& deadline);
   bool try_evict(uint64_t holder, bool probes_at_once);
   void check(const Deadline& deadline, uint64_t holder);

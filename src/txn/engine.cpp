@@ -175,7 +175,7 @@ void Engine::begin_alone(Workspace& workspace, const ExclusiveOptions& options) 
   stopwatch.enter(diag::Phase::exclusive);
   // It may write any key, and cannot give way later: nobody else can commit until it ends.
   claims().await_elders(nullptr, {.began_at = pager_.ordered()}, deadline, stopwatch);
-  workspace.lane().committer().begin_exclusive(deadline, options.tentative);
+  workspace.lane().committer().begin_exclusive(deadline, options.tentative, options.passes_tentative);
   workspace.begin(Mode::exclusive, Start::ordered);
   stopwatch.note_exclusive();
   if (!options.tentative) Disclosure(pager_.log().region()).withdraw();

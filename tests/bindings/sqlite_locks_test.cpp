@@ -1,4 +1,5 @@
 // Who waits for whom, and who is refused.
+#include <latch>
 #include <list>
 
 #include "bindings/sqlite_fixture.h"
@@ -59,6 +60,35 @@ TEST_F(Locks, APlainBeginWaitsItsTurnUntilItsQueryHasProvedToOnlyRead) {
   EXPECT_TRUE(waits("select n from t where id = 3"));
   second.run("pragma query_only = on");
   EXPECT_FALSE(waits("select n from t where id = 3"));
+}
+
+// Each reader joins the line, and keeps its turn until it is taken away. In order, they would need 12 s.
+TEST_F(Locks, AWriterPassesALineOfTransactionsThatOnlyRead) {
+  constexpr int crowd = 48;
+  const SqlConnection writer = connect();
+  writer.run("begin; select n from t where id = 1; update t set n = 1; commit");
+  std::atomic<int> waiting = 0, served = 0;
+  std::latch done(1);
+  std::list<std::jthread> readers;
+  while (readers.size() < crowd) {
+    readers.emplace_back([&] {
+      const SqlConnection sql = connect();
+      std::function<int()> on_busy = [&, is_counted = false]() mutable {
+        if (!std::exchange(is_counted, true)) ++waiting;
+        return done.try_wait() ? 0 : 1;
+      };
+      const auto call = [](void* function, int) { return (*static_cast<std::function<int()>*>(function))(); };
+      sqlite3_busy_handler(sql.get(), call, &on_busy);
+      sql.run("begin; select n from t where id = 1");
+      ++served;
+      on_busy();
+      done.wait();
+    });
+  }
+  while (waiting < crowd) std::this_thread::yield();
+  EXPECT_EQ(code_of(writer, "begin immediate"), SQLITE_OK);
+  EXPECT_LT(served, crowd);
+  done.count_down();
 }
 
 TEST_F(Locks, TheBusyTimeoutOrHandlerEndsAWait) {
