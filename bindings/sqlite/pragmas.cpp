@@ -34,7 +34,7 @@ int Pragmas::answer(sqlite3* connection, char** words) {
     // SQLite still clears its pages, so that a compaction leaves nothing. Until then the file has their old versions.
     if (const int code = value != nullptr ? apply_pragma(connection, "pragma secure_delete = on") : SQLITE_OK)
       return code;
-    answer = "0";
+    answer = "";  // our answers are text, and many languages take "0" for true
   } else if (is_word(name, "wharf_version")) {
     answer = WHARF_VERSION;
   } else if (is_word(name, "query_only") && value != nullptr) {

@@ -5,6 +5,7 @@
 #define SQLITE_CORE  // the names are the functions themselves here
 #include <dlfcn.h>
 
+#include <atomic>
 #include <cstdio>
 #include <cstring>
 
@@ -44,6 +45,15 @@ int register_as_default(sqlite3* connection, char** message, const sqlite3_api_r
   }
   if (std::strcmp(api->vfs_find(nullptr)->zName, "unix") != 0)
     return SQLITE_OK;  // ours, or the program's choice
+  if (serves_another_sqlite(api)) {
+    static std::atomic_flag has_warned;
+    if (!has_warned.test_and_set())
+      std::fputs(
+          "wharf: a second copy of SQLite in this process stays on its own files; to change that, load a "
+          "copy of wharf.so into it\n",
+          stderr);
+    return SQLITE_OK;
+  }
   if (sqlite3_wharf_default(connection, message, api) == SQLITE_OK_LOAD_PERMANENTLY) return SQLITE_OK;
   if (*message != nullptr) std::fprintf(stderr, "%s\n", *message);
   return SQLITE_ERROR;

@@ -115,19 +115,27 @@ int install(char** message, const sqlite3_api_routines* api, bool as_default) {
     *message = api->mprintf("wharf needs SQLite 3.39 or later, and this is %s", api->libversion());
     return SQLITE_ERROR;
   }
-  static std::once_flag once;
-  std::call_once(once, [&] { sqlite3_api = api, make_vfs(); });
-  if (api != sqlite3_api) {
+  if (serves_another_sqlite(api)) {
     *message = api->mprintf(
         "wharf serves another copy of SQLite in this process; load a copy of wharf.so for this one");
     return SQLITE_ERROR;
   }
+  static std::once_flag once;
+  std::call_once(once, make_vfs);
   const int code =
       sqlite3_vfs_register(&wharf_vfs, as_default || sqlite3_vfs_find(nullptr) == &wharf_vfs ? 1 : 0);
   return code == SQLITE_OK ? SQLITE_OK_LOAD_PERMANENTLY : code;
 }
 
 }  // namespace
+
+// The first that asks is served.
+bool serves_another_sqlite(const sqlite3_api_routines* api) {
+  static std::once_flag once;
+  std::call_once(once, [&] { sqlite3_api = api; });
+  return api != sqlite3_api;
+}
+
 }  // namespace wharf::sqlite
 
 int sqlite3_wharf_init(sqlite3* /*connection*/, char** message, const sqlite3_api_routines* api) {

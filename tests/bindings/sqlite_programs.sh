@@ -30,6 +30,12 @@ loading() {
   # SQLite's own files stay its own, and a program without the extension does a live database no harm.
   preloaded sqlite3 plain.db 'delete from t where id > 9; pragma journal_mode = wal; delete from t where id > 7'
   same "$(sqlite3 plain.db 'select count(*) from t')" 7
+  cp "$(ldd "$(command -v sqlite3)" | awk '/libsqlite3/ { print $3 }')" second.so
+  cc -shared -fPIC -x c - -x none ./second.so -o plugin.so <<<'int sqlite3_open(const char*, void**), sqlite3_close(void*);
+    int try_open(void) { void* db; int code = sqlite3_open("plain.db", &db); return code + sqlite3_close(db); }'
+  sed -i 's/libsqlite3\.so\.0/libsqlite4.so.0/' plugin.so second.so
+  preloaded /usr/bin/python3 -c "import ctypes, sqlite3; sqlite3.connect('new.db').close(); ctypes.CDLL('./second.so')
+assert ctypes.CDLL('./plugin.so').try_open() == 0"
   preloaded sqlite3 new.db 'delete from t where id = 1' ".system env -u LD_PRELOAD sqlite3 new.db .tables || true" \
     'delete from t where id = 2'
   same "$(preloaded sqlite3 new.db 'select count(*) from t')" 3

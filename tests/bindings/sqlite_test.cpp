@@ -87,7 +87,7 @@ TEST_F(Sql, SavepointsWorkWithTheJournalOff) {
 }
 
 TEST_F(Sql, SecureDeleteClaimsNothingAndLeavesNothingAfterACompaction) {
-  EXPECT_EQ(connect().text("pragma secure_delete = on"), "0");
+  EXPECT_EQ(connect().text("pragma secure_delete = on"), "");
   connect().run(
       "pragma secure_delete = off; update t set n = 'SECRET'; pragma secure_delete = on; delete from t");
   Database database = Database::open(dir_.file());
