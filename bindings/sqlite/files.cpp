@@ -112,6 +112,12 @@ bool is_on_wharf(const sqlite3_file* main) {
   return main->pMethods == &main_methods;
 }
 
+MainFile* main_file_of(sqlite3* connection) {
+  sqlite3_file* main = nullptr;
+  sqlite3_file_control(connection, nullptr, SQLITE_FCNTL_FILE_POINTER, static_cast<void*>(&main));
+  return main != nullptr && is_on_wharf(main) ? &main_of(main) : nullptr;
+}
+
 void open_journal(sqlite3_file* main, sqlite3_file* file) {
   *static_cast<File*>(file) = {{&journal_methods}, &main_of(main)};
 }

@@ -16,6 +16,7 @@ struct File : sqlite3_file {
 
 void open_main_file(const char* path, int flags, sqlite3_file* file);
 bool is_on_wharf(const sqlite3_file* main);
+MainFile* main_file_of(sqlite3* connection);  // null unless its main database is on Wharf
 void open_journal(sqlite3_file* main, sqlite3_file* file);
 
 }  // namespace wharf::sqlite

@@ -50,19 +50,31 @@ sqlite3_stmt* running_statement(sqlite3* connection) {
   return query;
 }
 
+bool has_other_files(sqlite3* connection) {
+  constexpr int first_attached = 2;
+  return sqlite3_db_name(connection, first_attached) != nullptr ||
+         sqlite3_db_readonly(connection, "temp") != -1;
+}
+
 }  // namespace
 
 Intent Forecast::begin(sqlite3* connection) {
   first_query_.reset();
-  lacked_statement_ = false;
+  is_unsure_ = false;
   const bool stands_alone = sqlite3_get_autocommit(connection) != 0;
   // The search costs a reader 20 ns for each statement that it has prepared. SQLite retries a lone one by itself.
   if (stands_alone && reads_in_a_row_ >= reads_of_a_reader) return Intent::reads;
   sqlite3_stmt* const statement = running_statement(connection);
-  lacked_statement_ = statement == nullptr;
-  if (std::exchange(backup_was_refused_, false) && lacked_statement_) return Intent::may_write;
-  if (statement != nullptr && sqlite3_stmt_readonly(statement) == 0) return Intent::writes;
-  if (statement == nullptr || stands_alone) return Intent::reads;
+  const bool was_refused = std::exchange(was_refused_, false);
+  if (statement == nullptr) {
+    is_unsure_ = true;
+    return was_refused ? Intent::may_write : Intent::reads;
+  }
+  if (sqlite3_stmt_readonly(statement) == 0) {
+    is_unsure_ = has_other_files(connection);
+    return is_unsure_ && !was_refused ? Intent::reads : Intent::writes;
+  }
+  if (stands_alone) return Intent::reads;
   const uint16_t reads = reads_after(first_query_.emplace(hash_of(sqlite3_sql(statement))));
   if (reads == has_written) return Intent::writes;
   return reads < reads_of_a_reader ? Intent::may_write : Intent::reads;

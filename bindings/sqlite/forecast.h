@@ -22,8 +22,9 @@ class Forecast {
  public:
   Intent begin(sqlite3* connection);
   void note_write();
-  // A backup writes with no statement to show it. It may be about to try again, and must not be mistaken twice.
-  void note_refusal() { backup_was_refused_ = lacked_statement_; }
+  // A backup writes with no statement to show it, and a statement may write to another file alone. Those are taken to read
+  // until they are refused. They may then be about to try again, and must not be mistaken twice.
+  void note_refusal() { was_refused_ = is_unsure_; }
   void end(bool held_others_up);
 
   bool began_with_query() const { return first_query_.has_value(); }
@@ -31,8 +32,8 @@ class Forecast {
  private:
   std::optional<uint32_t> first_query_;  // its hash, until the transaction writes
   uint32_t reads_in_a_row_ = 0;
-  bool lacked_statement_ = false;
-  bool backup_was_refused_ = false;
+  bool is_unsure_ = false;
+  bool was_refused_ = false;
 };
 
 }  // namespace wharf::sqlite

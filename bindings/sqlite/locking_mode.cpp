@@ -39,9 +39,7 @@ uint32_t page_lookups(sqlite3* connection) {
 void keep_locking_normal(sqlite3* connection) {
   constexpr int first_attached = 2;
   if (sqlite3_db_name(connection, first_attached) == nullptr) return;
-  sqlite3_file* main = nullptr;
-  sqlite3_file_control(connection, nullptr, SQLITE_FCNTL_FILE_POINTER, static_cast<void*>(&main));
-  if (is_on_wharf(main)) return;
+  if (main_file_of(connection) != nullptr) return;
   for (int index = first_attached; const char* const name = sqlite3_db_name(connection, index); ++index) {
     if (sqlite3_file_control(connection, name, set_locking_normal_control, const_cast<char*>(name)) ==
         SQLITE_MISUSE)

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "sqlite/errors.h"
+#include "sqlite/files.h"
 
 namespace wharf::sqlite {
 namespace {
@@ -102,9 +103,15 @@ int MainFile::begin() {
   return code;
 }
 
+// That pragma is the whole connection's, but only one file hears it.
+bool MainFile::is_query_only() const {
+  const MainFile* const main = main_file_of(*connection_);
+  return pragmas_.is_query_only() || (main != nullptr && main->pragmas_.is_query_only());
+}
+
 // A query is never refused for want of a turn that it may not need, and does not wait for its own thread.
 bool MainFile::try_take_turn(std::chrono::nanoseconds& granted) {
-  if (read_only_ || pragmas_.is_query_only() || connection_ == nullptr) return false;
+  if (read_only_ || connection_ == nullptr || is_query_only()) return false;
   const Intent intent = forecast_.begin(*connection_);
   if (intent == Intent::reads || (forecast_.began_with_query() && handle_.this_thread_is_writing()))
     return false;

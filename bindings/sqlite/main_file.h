@@ -41,6 +41,7 @@ class MainFile {
 
  private:
   int begin();
+  bool is_query_only() const;
   bool try_take_turn(std::chrono::nanoseconds& granted);
   bool try_begin_writing(const std::function<std::chrono::nanoseconds()>& more_time);
   int reserve();

@@ -91,6 +91,21 @@ TEST_F(Locks, AWriterPassesALineOfTransactionsThatOnlyRead) {
   done.count_down();
 }
 
+TEST_F(Locks, ACopyToAnotherFileDoesNotWaitForTheSourcesWriter) {
+  const SqlConnection holder = connect();
+  std::jthread([&] { holder.run("begin immediate"); }).join();
+  int waits = 0;
+  const auto count = [](void* counter, int) { return ++*static_cast<int*>(counter), 0; };
+  const SqlConnection report = connect();
+  const SqlConnection other(dir_.file("other"));
+  for (sqlite3* const sql : {report.get(), other.get()}) sqlite3_busy_handler(sql, count, &waits);
+  report.run("vacuum into '" + dir_.file("copy") + "'; create temp table mine as select * from t");
+  other.run("attach '" + dir_.file() + "' as app; create table mine as select * from t");
+  other.run("pragma query_only = on; begin; select * from t; commit");
+  EXPECT_EQ(waits, 0);
+  EXPECT_EQ(code_of(report, "delete from t where id in (select id from mine)"), SQLITE_BUSY);
+}
+
 TEST_F(Locks, TheBusyTimeoutOrHandlerEndsAWait) {
   const SqlConnection holder = connect();
   holder.run("begin immediate");
