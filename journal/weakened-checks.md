@@ -1,0 +1,68 @@
+# Checks that had been loosened, and fixes that had no test
+
+A reading of the history up to 0.6.0 listed 36 such cases, T1 to T36. This page gives a verdict on each.
+Everyone here is a model. The *developers* of earlier releases made the original changes, but for T1 to T4, which are by those releases' testers.
+In 0.7 the *lead*, the *fixer of the disk's layers* and the *checker* put some back. The checker wrote this page, and none of the original changes.
+**Nobody else has checked what the checker wrote.** [The tests that 0.7 itself changed](changed-tests-of-0.7.md) have their own page.
+
+## Restored, or replaced by one as strict
+
+| row | what was loose | now | written by | what the checker saw |
+|---|---|---|---|---|
+| T1 | A load gave up a copy whose first sync failed | Replaced. [The bug is fixed](bugs/page-cache-passes-for-the-disk.md), and `Unstored.PagesOfACopyAreStoredBeforeACommitIsConfirmed` tests it | fixer | That test passes, and so does a tester's script on a failing disk. The load itself is not in the repository, and was not run again |
+| T5 | `Runs.ASlowDiskRaisesTheFloorAndGetsTheBlame` lasts 4 s, not 1 | Replaced. It stays at 4 s, since one second was a limit on the real disk's speed. `StalledWriter.EveryWaitForOneSlowSyncIsBlamedOnItFromTheFirst` checks the blame with no clock, and `UnusualHost.OneSmallCommitSyncsNoReserve…` already counts a first commit's syncs | checker | The benchmark of 0.6.0, run for 1 s, blamed a sync in 54 of 54 runs under load. With syncs of 130 ms in place of 50 it did so in 0 of 3, and in 3 of 3 runs of 4 s. So the supposed cause is real, though nothing shows that CI met it |
+| T10 | Any failed call since the recovery excused a log in doubt | Replaced. The failure must also have come once the doubted generation had begun. It may still be another file's | checker | The search below |
+| T14 | Any earlier I/O error excused an onlooker's `io` | Replaced. The page cache must have had unstored bytes during that call | checker | The search |
+| T15 | Any disk fault excused a durable ticket's denial | Replaced. It is never called lost, and is forgotten only if the history dropped an epoch, though that may be another epoch | lead | Read. The feed's follower had the same excuse, which the checker narrowed likewise |
+| T17 | Pretended damage struck only until the first report | Replaced. It repeats until the faults stop | checker | The search |
+| T20 | Seven planted bugs were deleted | Restored: six in 0.7, and `onlookers_share_a_berth` in 8b1c147e | lead | The six are caught within 233 seeds, each of which passes without its bug |
+| T21 | No planted bug removed just one of the flusher's rechecks | Replaced by `first_copy_without_recheck` and `twin_without_recheck`. Other patches still break two guards | lead | Caught at seeds 13 and 1 |
+| T23 | The test of a damaged last flush with no note was deleted | Restored as `LogDamage.ToTheLastFlushIsRefusedAtOnceWithoutTheNote` | fixer | Read; it passes |
+| T26 | Seven tests were steadied | The test of a background drain again requires that the hidden trees go, now after further commits. The other six had kept their assertions | checker | Read all seven changes |
+| T27 | The test of a very long kept log was deleted | Restored, but not under ThreadSanitizer | lead | It passes in 13 s |
+| T28 | `LongReader.ManyStayWithinTheCap…` passes by luck | It is unchanged. Its sibling, which needs no luck, now has all its assertions too | checker | Both pass |
+
+## Weaker, with a cause that was checked
+
+| row | what is loose | the cause, and what was narrowed |
+|---|---|---|
+| T8 | A commit that an onlooker lacked may explain earlier reads | Writers may see a commit that is ordered and not durable. The code still rules it out at every durable position, for every later reader and for the next recovery. Read only |
+| T9 | A watcher need not see a commit that a recovery lost | Only commits past the end of a later recovery are exempt, and a watcher sees only durable ones. Read only |
+| T11, T13 | `busy` is excused behind paused holders in other containers | The newcomer cannot get their memory. One sighting used to excuse any call. The checker narrowed that to an open which still finds them so in the last tenth of its timeout |
+| T12 | The log's rot was switched off for the rest of a run | Rot in the only copy would be a double fault. The checker made it resume once a recovery has mended the log, or a session has flushed what an onlooker saw. The copies now change turns after I/O errors too. It still rests from a put-back until a recovery or flush, and keeps to one copy while an onlooker lives |
+| T16 | The last close may leave a log with no intact header | Such a file may be the user's. The checker narrowed that to a file which rotted, lost bytes or had a write cut short |
+| T19 | A cluster's runs accepted errors with no cause | The lead made each need its cause within the call; read, and searched. A fault of another host's disk still counts. These runs still lack two machines of one name and files from before the quorum |
+
+## Fixes that now have a test
+
+The checker wrote all but the last, and saw each fail with its fix taken out.
+
+| row | fix | test |
+|---|---|---|
+| T29 | `io`, not `corrupt`, beside an unreadable copy | `LogTwin.ADamagedBlockBesideAnUnreadableOneCallsForAnotherTryAndNoSalvage` |
+| T31 | `at_least` reports a lost ticket as lost | `SecondLook.ALostTicketIsReportedAsLostThoughTheFilesFailJustAfter` |
+| T32 | The election after a late installation | `LateInstallation.EndsTheElectionThatWaitedForThatHost` |
+| T35 | The kept log's cap on disk | `Nodes.TheKeptLogOfLoneCommitsTakesAboutSixTimesItsSetting` |
+| T35 | Two archivers create one status file | `SecondLook.AnArchiverUsesTheStatusFileThatAnotherHasJustMade`, which races threads |
+| T35 | An upgrade whose header the disk lost | `UpgradeInPlace.IsDoneAgainIfTheDiskLosesTheNewHeader` |
+| T35 | The door under a root with no `CAP_FOWNER` | `HandingBetweenUsers.ARootThatMayGiveFilesAwayButNotChangeThemThenLetsTheGroupIn` |
+
+## Still open
+
+| row | what | state |
+|---|---|---|
+| T2, T3, T4 | Excuses in the judges of earlier testers | Those judges are not in the repository, and were not looked at |
+| T6, T7 | Scripts that lost their aim or were deleted | They were not run again. `OneHistory.AFolderThatWasPutBackOrEmptiedTakesNoCommit` now tests the first subject of T7 |
+| T18 | Three changes of the simulator that a review called as strict | The two about copies that are put back were read again, and are as strict. The third was not |
+| T22 | Guards whose removal the simulator does not catch | Not tried again |
+| T24, T25 | Tests that format 3 removed or widened | Not read again |
+| T30 | A large transaction's last commit may be stretched | No test. Seven workloads in which that commit pushes out the whole feed all passed without the fix, so none was kept |
+| T33 | A checkpoint keeps its turn while it waits for zeros; naps in a crowd | No test, and none was tried |
+| T34 | Syncs whose tests only watch the calls | No power was cut, and no bug was planted |
+| T35 | A standby that catches up holds up no other | No test, and none was tried |
+| T36 | The released engine was not the one that was searched | The search below is far too small to settle that |
+
+## The search
+
+With the narrower excuses, about 41,000 runs were made: 25,429 general seeds, 9,444 with `--onlookers`, and the rest aimed at rot, failing disks, containers and clusters.
+Two failed, under a first form of T16's check that did not know of writes that are cut short. Both pass with that cause. None showed a bug of the engine.
