@@ -302,8 +302,11 @@ Time Node::patience() const {
   return settings_.silence * (1 << std::min(unopened, patience_doublings_max));
 }
 
+// A member that is no voter so offers to become one. An empty one must not: with one more lost disk, nobody could be elected.
 bool Node::is_restless(Time now) const {
-  return session_.id != 0 && !session_.leader && now - session_.calm_at >= patience();
+  if (session_.id == 0 || session_.leader) return false;
+  const bool has_waited = now - session_.calm_at >= patience();
+  return record().voters.contains(name_) ? has_waited : has_history_ && (has_waited || !session_.follower);
 }
 
 }  // namespace wharf::cluster

@@ -118,12 +118,13 @@ Names Node::reached() const {
   return names;
 }
 
-// Those voters, if most are among `present`. Failing that, they and the present members that may vote, if that makes it so.
+// Those voters, if most are among `present`. Failing that, they and the present members that offer to vote, if that makes it so.
 std::optional<Names> Node::with_majority(Names voters, const Names& present) const {
   const auto is_present = [&](const Name& name) { return present.contains(name); };
   if (most_of(voters, is_present)) return voters;
   for (const Name& name : present) {
-    if (record().members.at(name).duty == Duty::vote) voters.insert(name);
+    if (record().members.at(name).duty == Duty::vote && name != name_ && links_.stance_of(name).restless)
+      voters.insert(name);
   }
   return most_of(voters, is_present) ? std::optional(voters) : std::nullopt;
 }

@@ -15,5 +15,5 @@ Testers, which are models, found these. The tests are in `tests/cluster/protocol
 | `switch` called a dead host the primary | It believed etcd's record | Unless an epoch has opened meanwhile, this host's relay must be or hear that primary | `ASwitchToADeadPrimaryFails` |
 | After a relay's restart, a standby's lag counted from zero | It went by when the relay first saw a commit | Such a lag is unknown, and is a problem | `ALagFromBeforeTheRelaysStart…` |
 
-The first rule for adding members let a winner make an empty host a voter when the old voters would have done. One lost disk then stopped the cluster, in seed 10150 of the protocol's simulator, which is now a test.
+The first rule for adding members let a winner make an empty host a voter. One lost disk then stopped the cluster, in seeds 10150 and 35218 of the protocol's simulator. Now only a host with a database offers to vote (`AWinnerMakesNoEmptyHostAVoter`).
 With the new rule for reports, the model holds for three epochs with changing voters: with two commits, with a fresh reader, with a lost disk, and with a restored machine (104 million states). It has three nodes, so four and five rest on the simulator.

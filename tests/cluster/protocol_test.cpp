@@ -595,8 +595,15 @@ TEST(Follower, UndoesNothingThatItsEngineHasConfirmedAndNoLongerKeeps) {
   EXPECT_EQ(standby.last(), primary.last());
 }
 
-TEST(Simulator, AWinnerMakesNoEmptyHostAVoterWhileTheOldVotersAreEnough) {
-  EXPECT_NO_THROW(run_seed(10150, false));
+TEST_F(Protocol, AWinnerMakesNoEmptyHostAVoter) {
+  world.replace_disk(c, {});
+  world.run_for(6s);
+  c.deaf_to = {"a"};
+  world.start(c);
+  world.run_for(1s);
+  world.cut_power(a);
+  world.run_for(10s);
+  EXPECT_EQ(world.record().next_voters, (Names{"a", "b"}));
 }
 
 TEST(Simulator, ASeedReplaysAndAFewReachEveryFaultAndRemedy) {
