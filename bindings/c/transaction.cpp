@@ -84,6 +84,10 @@ wharf_status wharf_begin(wharf_db* db, wharf_txn** txn) {
   return begin(txn, [&](wharf_txn& handle) { adopt(handle, db->begin()); });
 }
 
+wharf_status wharf_begin_durable(wharf_db* db, wharf_txn** txn) {
+  return begin(txn, [&](wharf_txn& handle) { adopt(handle, db->begin_durable()); });
+}
+
 wharf_status wharf_begin_exclusive(wharf_db* db, wharf_txn** txn) {
   return begin(txn, [&](wharf_txn& handle) { adopt(handle, db->begin_exclusive()); });
 }

@@ -146,7 +146,7 @@ napi_value close_cursor(const Call& call) {
 void export_transactions(const Js& js, napi_value exports) {
   export_functions(js, exports,
                    {{"snapshot", begin<wharf_snapshot>},
-                    {"begin", begin<wharf_begin>},
+                    {"begin", begin<wharf_begin_durable>},
                     {"end", end},
                     {"get", get},
                     {"getLatest", get_latest},

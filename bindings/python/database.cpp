@@ -99,6 +99,10 @@ Ref begin(DatabaseObject& self) {
   return wrap_transaction(begin_by(self, &Database::begin));
 }
 
+Ref begin_durable(DatabaseObject& self) {
+  return wrap_transaction(begin_by(self, &Database::begin_durable));
+}
+
 Ref begin_exclusive(DatabaseObject& self, const Arguments& arguments) {
   const auto [timeout, tentative] = arguments.match({"timeout", "tentative"}, 0);
   ExclusiveOptions options{.tentative = PyObject_IsTrue(tentative) == 1};
@@ -261,6 +265,7 @@ void add_database_type(PyObject* module) {
       method<update_many>("update_many", "update_deferred of body(txn, item) for each item, but faster."),
       method<update_deferred>("update_deferred", "update, without the wait. Returns (result, ticket)."),
       method<begin>("begin", "A transaction that the caller commits, and retries on ConflictError."),
+      method<begin_durable>("begin_durable", "begin, but it sees no deferred commit that is pending."),
       method<begin_exclusive>("begin_exclusive", "A transaction that other commits wait for."),
       method<wait>("wait", "Wait until a deferred commit is durable."),
       method<poll>("poll", "Whether a deferred commit is durable by now."),

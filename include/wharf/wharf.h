@@ -295,6 +295,8 @@ class WHARF_API Database {
   // unless this handle has deferred ones pending: then it sees all that are ordered, and what it read
   // can be trusted only once its commit has returned.
   [[nodiscard]] Transaction begin();
+  // The same, but it never sees a commit that is not durable. For a handle on which other tasks defer commits.
+  [[nodiscard]] Transaction begin_durable();
   // A transaction that never conflicts, because other commits wait until it ends or its process dies.
   // Callers get their turns in the order of their coming.
   [[nodiscard]] Transaction begin_exclusive(Sees sees = Sees::durable);

@@ -91,6 +91,7 @@ wharf_status wharf_open_table(wharf_db* db, const char* name, wharf_table* table
  * whatever that call returns. Any `position` or `ticket` to be filled in may be NULL. */
 wharf_status wharf_snapshot(wharf_db* db, wharf_txn** txn);
 wharf_status wharf_begin(wharf_db* db, wharf_txn** txn);
+wharf_status wharf_begin_durable(wharf_db* db, wharf_txn** txn);
 wharf_status wharf_begin_exclusive(wharf_db* db, wharf_txn** txn);
 wharf_status wharf_begin_exclusive_ordered(wharf_db* db, wharf_txn** txn); /* with Sees::ordered */
 wharf_status wharf_commit(wharf_txn* txn, wharf_position* position);

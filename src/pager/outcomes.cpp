@@ -37,11 +37,15 @@ LogPosition Outcomes::must_see() {
   return WriteGate(log_).is_shut() ? no_position : must_see_.load();
 }
 
+void Outcomes::orphan(LogPosition position) const {
+  region_->flush.orphaned.raise(position);
+  platform::process_counter().fetch_add(1);
+}
+
 // The flush spares other processes a commit that turns up much later.
 void Outcomes::note_doubt(LogPosition position) {
   reached("outcome.unknown");
-  region_->flush.orphaned.raise(position);
-  platform::process_counter().fetch_add(1);
+  orphan(position);
   background_.flush(position);
 }
 
@@ -68,7 +72,8 @@ void Outcomes::refuse_reader_behind_damage(LogPosition position) const {
   if (const std::optional<Error> damage = log_.find_damage()) fail_behind_damage(region_.path(), *damage);
 }
 
-void Outcomes::rethrow_as_doubt() const {
+void Outcomes::rethrow_as_doubt(LogPosition in_doubt) const {
+  if (in_doubt > confirmed(region_).position) orphan(in_doubt);
   try {
     try {
       throw;

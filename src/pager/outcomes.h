@@ -60,7 +60,7 @@ class Outcomes {
     try {
       return step();
     } catch (const std::exception&) {
-      rethrow_as_doubt();
+      rethrow_as_doubt(region_->log.head.key());
     }
   }
   // The same for a question about a ticket. A failure tells its holder that it is in doubt.
@@ -70,7 +70,7 @@ class Outcomes {
       return step();
     } catch (const std::exception&) {
       deferrals_.note_told(ticket);
-      rethrow_as_doubt();
+      rethrow_as_doubt(last_deferred());
     }
   }
 
@@ -82,7 +82,8 @@ class Outcomes {
 
  private:
   void await(Committer& committer, LogPosition position, LogPosition in_doubt, const Deadline& deadline);
-  [[noreturn]] void rethrow_as_doubt() const;
+  [[noreturn]] void rethrow_as_doubt(LogPosition in_doubt) const;
+  void orphan(LogPosition position) const;
   void adopt_orphans(uint64_t doubts);
   void note_doubt(LogPosition position);
   void refuse_reader_behind_damage(LogPosition position) const;

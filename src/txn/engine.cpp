@@ -79,8 +79,9 @@ void Engine::begin_settled(Workspace& workspace, Mode mode, Start start, LogPosi
   const Disclosure disclosure(pager_.log().region());
   const LogPosition orphaned = pager_.outcomes().must_see();
   const LogPosition must_see = std::max({orphaned, disclosure.must_see(), at_least});
+  const LogPosition confirmed = start == Start::durable ? last_position : pager_.confirmed();
   workspace.begin(mode, start);
-  if (must_see > workspace.position()) {
+  if (must_see > std::min(workspace.position(), confirmed)) {
     reached("txn.settles_orphans");
     if (must_see > std::max(orphaned, at_least)) disclosure.note_wait();
     const Deadline deadline = pager_.deadline();
@@ -146,11 +147,11 @@ Engine::WorkspacePtr Engine::begin_fresh(const Freshness& freshness) {
                                                                          : region->log.head.key());
 }
 
-Engine::WorkspacePtr Engine::begin_writing() {
+Engine::WorkspacePtr Engine::begin_writing(bool sees_deferred) {
   WorkspacePtr result = workspace_for_writing();
   pin_latest(pager_, [&] {
     const bool has_deferred = last_deferred() > pager_.confirmed();
-    begin_settled(*result, Mode::writing, has_deferred ? Start::ordered : Start::durable);
+    begin_settled(*result, Mode::writing, sees_deferred && has_deferred ? Start::ordered : Start::durable);
   });
   result->note_latest();
   check_doubts_are_recoverable(*result);

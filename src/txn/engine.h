@@ -27,7 +27,7 @@ class Engine {
   WorkspacePtr workspace_for_writing();  // the same, once the handle and its host take writes
   WorkspacePtr begin_snapshot();
   WorkspacePtr begin_fresh(const Freshness& freshness);
-  WorkspacePtr begin_writing();
+  WorkspacePtr begin_writing(bool sees_deferred);
   WorkspacePtr begin_exclusive(const ExclusiveOptions& options);
 
   LogPosition last_deferred() { return pager_.outcomes().last_deferred(); }

@@ -386,3 +386,17 @@ testOnDatabase('writes and ranges of the wrong kind are refused', async (fixture
     );
   assert.deepEqual(keysIn(fixture), ['kept']);
 });
+
+testOnDatabase('begin shows no commit that may yet be lost', async ({ db, table, path }) => {
+  await promisify(execFile)(`${process.env.SET_ROLE}`, [path, 'unheard']);
+  const calls = [db.put(table, 'lost', 'v')];
+  await new Promise((isOrdered) => calls.push(db.update(() => isOrdered(undefined))));
+  const ended = Promise.allSettled(calls);
+  const txn = db.begin();
+  const found = txn.get(table, 'lost');
+  txn.close();
+  await promisify(execFile)(`${process.env.SET_ROLE}`, [path, 'back']);
+  await ended;
+  await db.put(table, 'later', 'v');
+  assert.equal(found, undefined);
+});

@@ -1,6 +1,7 @@
 """wharf.aio."""
 import asyncio
 import os
+import subprocess
 import tempfile
 import threading
 import unittest
@@ -62,6 +63,20 @@ class Aio(unittest.IsolatedAsyncioTestCase):
         has_passed.wait(0.3)  # keeps the loop busy
         await asyncio.gather(last, self.put(b"later"))
         self.assertEqual(self.rows(), {b"later": b"v"})
+
+    async def test_begin_shows_no_commit_that_may_yet_be_lost(self):
+        subprocess.run([os.environ["SET_ROLE"], self.path, "unheard"], check=True)
+        is_ordered = threading.Event()
+        calls = self.put(b"lost"), self.db.update(lambda txn: is_ordered.set())
+        ended = asyncio.gather(*calls, return_exceptions=True)
+        await asyncio.to_thread(is_ordered.wait, 120)
+        txn = self.db.begin()
+        found = txn.get(self.table, b"lost")
+        txn.rollback()
+        subprocess.run([os.environ["SET_ROLE"], self.path, "back"], check=True)
+        await ended
+        await self.put(b"later")
+        self.assertIsNone(found)
 
     async def test_a_failure_after_a_commit_is_ordered_leaves_its_outcome_unknown(self):
         with mock.patch.object(self.db, "_notifier") as notifier:

@@ -2,7 +2,8 @@
 //   standby, primary  of a cluster with no quorum
 //   cut-off           a quorum's standby
 //   replaced          a quorum's primary that hears from nobody
-//   back              the same, once it has undone what was not confirmed, and confirms alone
+//   unheard           the same, but its readers still get their answers
+//   back              either of those, once it has undone what was not confirmed, and confirms alone
 #include "api/state.h"
 #include "replica/replica.h"
 
@@ -18,5 +19,6 @@ int main(int count, char** words) {
   const bool is_alone = role == "primary" || role == "back";
   const auto confirming = is_alone ? replica::Confirming::alone : replica::Confirming::by_quorum;
   relay.confirm(relay.begin_epoch(relay.last().epoch + 1, confirming).number);
-  if (role == "replaced") relay.allow_writes(true);
+  if (role == "unheard") relay.release_reads(UINT64_MAX);
+  if (role == "replaced" || role == "unheard") relay.allow_writes(true);
 }

@@ -64,7 +64,7 @@ class Database:
 
     def begin(self) -> wharf.Transaction:
         """A transaction that may span awaits. Pass it to `commit`, and run it again on ConflictError."""
-        return self.blocking.begin()
+        return self.blocking.begin_durable()
 
     async def table(self, name: str) -> wharf.Table:
         """The table of that name, created if there is none and the handle can write."""

@@ -1,0 +1,41 @@
+# Every interface against every situation of table.py.
+add_library(failing-syncs MODULE failing_syncs.cpp)
+list(APPEND environment FAILING_SYNCS=$<TARGET_FILE:failing-syncs>)
+
+# A row runs if its target is built.
+macro(add_row name target)
+  list(APPEND rows ${name})
+  if(TARGET ${target})
+    add_script(situations.${name} ${Python3_EXECUTABLE} table.py ${ARGN})
+  endif()
+endmacro()
+
+macro(add_compiled_row name target library)
+  if(TARGET ${target})
+    add_executable(${name}-client ${name}.cpp)
+    target_include_directories(${name}-client PRIVATE ../..)
+    target_link_libraries(${name}-client PRIVATE ${library})
+  endif()
+  add_row(${name} ${target} ${ARGN} $<TARGET_FILE:${name}-client>)
+endmacro()
+
+foreach(name cpp c records)
+  add_compiled_row(${name} wharf_shared wharf::shared)
+endforeach()
+foreach(name python asyncio command)
+  add_row(${name} wharf_python ${Python3_EXECUTABLE} ${CMAKE_CURRENT_SOURCE_DIR}/clients.py ${name})
+endforeach()
+add_row(node wharf_node ${WHARF_NODE} ${CMAKE_CURRENT_SOURCE_DIR}/node.js $<TARGET_FILE_DIR:wharf_node>)
+add_compiled_row(lmdb wharf_lmdb wharf_lmdb --no-timeout)
+add_compiled_row(sqlite wharf_sqlite SQLite::SQLite3 --no-timeout)  # its commits always get 30 s
+if(TARGET sqlite-client)
+  target_compile_definitions(sqlite-client PRIVATE WHARF_EXTENSION="$<TARGET_FILE:wharf_sqlite>")
+endif()
+
+file(GLOB untried CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR}/bindings ${PROJECT_SOURCE_DIR}/bindings/*/*)
+list(TRANSFORM untried REPLACE "/.*" "")
+list(REMOVE_DUPLICATES untried)
+list(REMOVE_ITEM untried common ${rows})
+if(untried)
+  message(SEND_ERROR "bindings/${untried} needs a client and a row in ${CMAKE_CURRENT_LIST_FILE}")
+endif()
