@@ -55,6 +55,10 @@ Candidates last_commits_at(Catalog& catalog, bool by_time, uint64_t value) {
   std::erase_if(found, [&](const auto& candidate) {
     return std::ranges::count(unread_tags, candidate.second.point.epoch) != std::ssize(unread_tags);
   });
+  if (by_time && found.size() == 1) {
+    for (const End& end : idle_beside(catalog, found.begin()->first, value))
+      found[end.commit] = {end.point(), end.time};
+  }
   return found;
 }
 

@@ -1,5 +1,7 @@
 #include "archive/histories.h"
 
+#include <set>
+
 namespace wharf::archive {
 namespace {
 
@@ -75,21 +77,38 @@ std::vector<End> latest_among(Catalog& catalog, const std::vector<End>& ends) {
   return latest.empty() ? ends : latest;
 }
 
-std::vector<Sequel> sequels_after(Catalog& catalog, CommitNumber number) {
-  std::vector<Sequel> sequels;
-  for (const End& end : catalog.ends()) {
-    const CommitNumber first = end.commit.number > number ? stretch_to(catalog, end).first.number : 0;
-    if (first > number) sequels.push_back({first, end.time});
+std::vector<End> idle_beside(Catalog& catalog, CommitId commit, RecordTime time) {
+  std::set<CommitId> resumed;
+  for (const LogObject& log : catalog.logs()) {
+    if (log.name.times.low >= time) resumed.insert(log.name.parent);
   }
-  return sequels;
+  for (const Base& base : catalog.bases()) {
+    if (base.name.times.low >= time) resumed.insert(base.name.commit);
+  }
+  for (const auto& [name, head] : catalog.heads()) {
+    if (head.last.time >= time) resumed.insert(id_of(head.last));
+  }
+  std::vector<End> idle;
+  const auto consider = [&](CommitId other, const auto& name) {
+    if (name.times.high >= time || other == commit || resumed.erase(other) == 0) return;
+    const Stretch stretch = stretch_to(catalog, {commit});
+    const bool may_lead_there = other.number < commit.number &&
+                                (stretch.first.number >= other.number || catalog.is_on(stretch.path, other));
+    const auto came_sooner = [&](const LogObject* log) { return log->name.times.high < time; };
+    if (!may_lead_there && std::ranges::none_of(catalog.logs_after(other), came_sooner))
+      idle.push_back({other, name.tag, name.serial, name.times.high});
+  };
+  for (const LogObject& log : catalog.logs()) consider(log.name.last, log.name);
+  for (const Base& base : catalog.bases()) consider(base.name.commit, base.name);
+  return idle;
 }
 
-bool may_have_gone_on(Catalog& catalog, const Moment& commit) {
-  return std::ranges::any_of(catalog.ends(), [&](const End& end) {
-    if (end.commit.number <= commit.number || end.time <= commit.time) return false;
-    const Stretch stretch = stretch_to(catalog, end);
-    return stretch.first.number >= commit.number || catalog.is_on(stretch.path, id_of(commit));
-  });
+std::vector<RecordTime> times_of_rivals(Catalog& catalog, const Moment& commit) {
+  std::vector<RecordTime> times;
+  for (const End& end : catalog.ends()) {
+    if (end.commit != id_of(commit) && end.time > commit.time) times.push_back(end.time);
+  }
+  return times;
 }
 
 }  // namespace wharf::archive

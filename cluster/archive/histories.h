@@ -9,14 +9,11 @@ namespace wharf::archive {
 // There are several if copies of the database were in use at once.
 std::vector<End> latest_among(Catalog& catalog, const std::vector<End>& ends);
 
-// A stretch of the archive that begins after a gap, and so may follow any commit up to its first.
-struct Sequel {
-  CommitNumber first;
-  RecordTime end_time;
-};
-std::vector<Sequel> sequels_after(Catalog& catalog, CommitNumber number);
+// Other histories' commits that were the last both before and after that time, with no archiver to see them in between.
+// Their files may have been in use then, or set aside.
+std::vector<End> idle_beside(Catalog& catalog, CommitId commit, RecordTime time);
 
-// Whether the archive has later commits that follow this one, or may follow it across a gap.
-bool may_have_gone_on(Catalog& catalog, const Moment& commit);
+// The times after this commit's at which another history is known to have been in use.
+std::vector<RecordTime> times_of_rivals(Catalog& catalog, const Moment& commit);
 
 }  // namespace wharf::archive

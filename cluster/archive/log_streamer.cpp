@@ -13,13 +13,17 @@ constexpr RecordTime fall_max = 24 * 60 * 60 * 1000;
 
 // Only the head says for how long its commit stayed the last, and another history is about to replace it.
 uint64_t keep_reach(Catalog& catalog, const Head& head) {
+  // A commit that was dated anew did not stay the last in between.
+  const auto is_extended = [&](Range times) {
+    return head.last.time <= times.high && times.high < head.reach.time;
+  };
   for (LogObject* log : catalog.logs_with(head.last.number)) {
-    if (log->name.last == id_of(head.last) && log->name.times.high < head.reach.time &&
+    if (log->name.last == id_of(head.last) && is_extended(log->name.times) &&
         catalog.index_of(*log) != nullptr)
       return put_with_reach(catalog.store(), log->name, head.reach);
   }
   for (const Base& base : catalog.bases()) {
-    if (base.name.commit == id_of(head.last) && base.name.times.high < head.reach.time && !base.is_damaged)
+    if (base.name.commit == id_of(head.last) && is_extended(base.name.times) && !base.is_damaged)
       caught([&] { move_to_reach(catalog.store(), base.name, head.reach); },
              Errc::corrupt);  // a restore reports that
   }
@@ -176,7 +180,6 @@ void LogStreamer::find_end() {
   const auto base = std::ranges::find(catalog.bases(), Holds::yes,
                                       [&](const Base& each) { return tap_.holds(each.name.moment()); });
   head_.base_time = 0;
-  bool may_be_old_copy = false;
   if (stored_ && tap_.holds(stored_->last) == Holds::yes &&
       (found == logs.end() || (*found)->name.last.number <= stored_->last.number)) {
     go_on_from(*stored_);
@@ -187,22 +190,18 @@ void LogStreamer::find_end() {
   } else {
     head_.last = tap_.begin_copy().last;
     news_.has_left_gap |= !catalog.bases().empty();
-    may_be_old_copy =
-        std::ranges::any_of(catalog.ends(), [&](const End& end) { return end.time > head_.last.time; });
   }
-  // A copy that was put back has not been the database since its last commit, so it answers only for times from now on.
-  if (may_be_old_copy || may_have_gone_on(catalog, head_.last))
-    head_.last.time = std::max(head_.last.time, by_writers_clock({record_time_now()}, head_.last).time);
-  if (stored_ && !stored_->last.is_same_commit(head_.last)) news_.bytes += keep_reach(catalog, *stored_);
-  sequels_ = sequels_after(catalog, head_.last.number);
+  rivals_times_ = times_of_rivals(catalog, head_.last);
+  if (stored_ && (!stored_->last.is_same_commit(head_.last) || !rivals_times_.empty()))
+    news_.bytes += keep_reach(catalog, *stored_);
   has_end_ = news_.has_moved = true;
   leaves_until_ = 0;
 }
 
 // Whether these files only seem to have stood still until then, since they were put back.
 bool LogStreamer::was_set_aside(const Moment& commit, RecordTime until) const {
-  return std::ranges::any_of(sequels_, [&](const Sequel& sequel) {
-    return commit.number <= sequel.first && Range{commit.time, until}.has(sequel.end_time);
+  return std::ranges::any_of(rivals_times_, [&](RecordTime time) {
+    return Range{commit.time, until}.has(time);
   });
 }
 
@@ -212,6 +211,10 @@ void LogStreamer::write_commits(Reach reach) {
     RecordTime back_at = 0;  // if the object's last commit answers only from then on
     tap_.for_each_after(head_.last, [&](const Moment& commit, std::span<const ForeignEntry> entries) {
       if (back_at != 0) return false;
+      if (writer_.empty() && was_set_aside(head_.last, commit.time)) {
+        head_.last.time = commit.time;
+        writer_.begin(head_.last);
+      }
       if (writer_.empty() && commit.time < fallen_from_) {
         Moment late = commit;  // so that the times which came twice have both readings
         back_at = std::exchange(late.time, fallen_from_);
@@ -220,11 +223,10 @@ void LogStreamer::write_commits(Reach reach) {
       if (!writer_.empty() && was_set_aside(writer_.last(), commit.time)) back_at = commit.time;
       return back_at == 0 && writer_.try_add(commit, entries);
     });
-    if (writer_.empty()) return;
+    if (writer_.empty()) break;
     const bool is_last = writer_.last().number == tap_.confirmed().commit;
     Reach its_reach = is_last ? by_writers_clock(reach, writer_.last()) : Reach();
-    if (is_last && was_set_aside(writer_.last(), UINT64_MAX))
-      back_at = its_reach.time != 0 ? std::exchange(its_reach.time, 0) : record_time_now();
+    if (was_set_aside(writer_.last(), UINT64_MAX)) its_reach.time = 0;
     news_.bytes +=
         writer_.put(store_, ++head_.serial, its_reach, pager_.log().region()->checkpoint.features.load());
     head_.last = writer_.last();
@@ -232,6 +234,11 @@ void LogStreamer::write_commits(Reach reach) {
     fallen_from_ = 0;
     head_.reach = {};
   }
+  if (was_set_aside(head_.last, UINT64_MAX))
+    head_.last.time =
+        std::max(head_.last.time,
+                 by_writers_clock({reach.time != 0 ? reach.time : record_time_now()}, head_.last).time);
+  rivals_times_.clear();
 }
 
 // Each write to S3 costs money, so they grow rarer while nothing is committed.

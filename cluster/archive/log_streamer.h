@@ -63,8 +63,8 @@ class LogStreamer {
     CommitNumber number = 0;
     RecordTime seen = 0;
   } awaited_;
-  bool has_rival_ = false;       // whether it has seen the head of another history
-  std::vector<Sequel> sequels_;  // to the commit from which it went on
+  bool has_rival_ = false;                // whether it has seen the head of another history
+  std::vector<RecordTime> rivals_times_;  // until it has caught up
   platform::Nanos round_began_ = 0;
   RecordTime caught_up_at_ = 0;
   RecordTime fallen_from_ = 0;  // the last commit's reach before the clock was set back

@@ -243,5 +243,62 @@ TEST_F(Archive, InAGroupsFolderStaysOpenToThatGroup) {
   EXPECT_EQ(fs::status(place_ + "/pages").permissions(), fs::perms{0770});
 }
 
+// One database that is written, archived, put back and restored at random. A restore may refuse, but is never wrong.
+class Wanderer : public Copies, public testing::WithParamInterface<int> {
+ protected:
+  bool restores_if_at_all(const std::string& until, const State& state) const {
+    Words words = restoring(until);
+    words.insert(words.begin(), WHARF_COMMAND);
+    const Finished finished = run(words);
+    if (finished.status == 0) {
+      EXPECT_THAT(finished.output, HasSubstr(state.point)) << until << " after" << steps_;
+    }
+    EXPECT_LE(finished.status, 2) << finished.output;
+    return finished.status == 0;
+  }
+
+  void step() {
+    const char kind = "wwwaaacpprgx"[random_.below(12)];
+    steps_ += concat(' ', kind);
+    const State earlier = states_[random_.below(states_.size())];
+    database_.reset();
+    if (kind == 'w') states_.push_back(write());
+    if (kind == 'w' || kind == 'p' || kind == 'r') has_own_commit_ = kind == 'w';
+    if (kind == 'a') archive();
+    if (kind == 'c') copy("live", "old");
+    if (kind == 'p') copy("old", "live");
+    if (kind == 'r')
+      run({WHARF_COMMAND, "restore", path_, "--replace", "--archive", place_, "--until", earlier.point});
+    if (kind == 'g') expect_command({"archive", "forget", path_}, 0);
+    if (kind == 'x') expect_command({"archive", "prune", place_, "--since", earlier.time}, 0);
+  }
+
+  void archive() {
+    const State now(database());
+    take_base();
+    steps_ += "(" + now.point.substr(0, 6) + ")";
+    if (has_own_commit_) restores_if_at_all("latest", now);
+    EXPECT_TRUE(restores_if_at_all(now.point, now)) << steps_;
+    states_.push_back(now);
+    archived_.push_back(now);
+  }
+
+  wharf::test::Random random_{static_cast<uint64_t>(GetParam())};
+  std::vector<State> states_, archived_;
+  bool has_own_commit_ = true;  // without one, it cannot be told from a copy that is only looked at
+  std::string steps_;
+};
+
+TEST_P(Wanderer, IsNeverRestoredToOtherRows) {
+  states_.push_back(write());
+  archive();
+  copy("live", "old");
+  for (int steps = 0; steps < 30; ++steps) step();
+  archive();
+  for (const State& state : archived_) restores_if_at_all(state.time, state);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Wanderer, testing::Range(48, 76));
+
 }  // namespace
 }  // namespace wharf::archive::test
