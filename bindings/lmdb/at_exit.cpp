@@ -45,7 +45,12 @@ void close_environments(int /*status*/, void* /*argument*/) {
   if (call_depth != 0 || getpid() != owning_process) return;
   if (const std::lock_guard lock(tracked().mutex); tracked().environments.empty()) return;
   ++call_depth;  // so that this thread is never stopped
-  if (!try_stop_other_threads()) return;
+  if (!try_stop_other_threads()) {
+    std::fputs(
+        "wharf: a thread was still in a call at exit, so commits stay in the log until the next open\n",
+        stderr);
+    return;
+  }
   // It needs no mutex now, and a thread that was about to fork may have been stopped with that.
   tracked().for_each_transaction([](MDB_txn* txn) {
     txn->family.abandoned_because = "the program is exiting";
@@ -70,6 +75,10 @@ void close_environments(int /*status*/, void* /*argument*/) {
 
 }  // namespace
 
+std::chrono::nanoseconds time_before_exit() {
+  return is_exiting ? 0ms : 50ms;
+}
+
 InCall::InCall() noexcept {
   pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &cancel_state_);
   if (call_depth++ != 0) return;
@@ -81,6 +90,7 @@ InCall::InCall() noexcept {
 
 InCall::~InCall() {
   if (call_depth == 1) --callers[own_shard()];
+  while (call_depth == 1 && is_exiting) pause();
   --call_depth;
   pthread_setcancelstate(cancel_state_, nullptr);
 }

@@ -2,11 +2,17 @@
 // logs, which the program's users do not know to copy or delete along with the data file.
 //
 // This comes after the program's exit handlers and destructors, which may still use an environment. Its other threads
-// may too, so each is stopped for good at its next call. If one does not leave its call within a second, or exit() was
+// may too, so each is stopped for good as it enters or leaves a call.
+// If one does not leave its call within a second, or exit() was
 // called from inside one, as by a signal handler, the files stay as after a kill.
 #pragma once
 
+#include <chrono>
+
 namespace wharf::lmdb {
+
+// How long a thread may wait for the write lock before it asks again. Zero at exit, which may stop the lock's holder.
+std::chrono::nanoseconds time_before_exit();
 
 // Marks the calling thread as inside a call of the program's, where pthread_cancel cannot end it. They nest.
 class InCall {

@@ -27,7 +27,7 @@ std::vector<std::string> library_folders() {
 // It has one of the drop-in's names, so only a path leads to it.
 void* load_real_library() {
   for (const std::string& folder : library_folders()) {
-    for (const char* name : {"/liblmdb.so.0", "/liblmdb.so.0.0.0"}) {
+    for (const char* name : {"/liblmdb.so.0", "/liblmdb.so.0.0.0", "/liblmdb.so"}) {
       void* const library = dlopen((folder + name).c_str(), RTLD_NOW | RTLD_LOCAL);
       if (library == nullptr) continue;
       const auto version = reinterpret_cast<decltype(&mdb_version)>(dlsym(library, "mdb_version"));

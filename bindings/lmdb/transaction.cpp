@@ -55,12 +55,18 @@ void start_writing(MDB_txn& txn) {
   while (family.database != &txn.env.opened()) {  // a temporary environment may move during the wait
     family.transaction.reset();
     family.database = &txn.env.opened();
-    family.transaction = family.database->begin_exclusive(Sees::ordered_for_all);
+    family.transaction = family.database->begin_exclusive(
+        {.sees = Sees::ordered_for_all, .timeout = time_before_exit(), .more_time = time_before_exit});
   }
   Transaction& transaction = *family.transaction;
   family.reader = &transaction;
   family.ledger.emplace(transaction).is_exact = txn.env.counts_exact_at == transaction.position();
-  txn.env.check_map(transaction);
+  try {
+    txn.env.check_map(transaction);
+  } catch (...) {
+    transaction.await_durable();  // so that mdb_env_set_mapsize sees the same map
+    throw;
+  }
 }
 
 // As in LMDB, the parent's cursors pass to the child for as long as it lasts.
@@ -230,6 +236,7 @@ size_t mdb_txn_id(MDB_txn* txn) {
 int mdb_txn_commit(MDB_txn* txn) {
   PASS_ON_IF_REAL(mdb_txn_commit, txn);
   if (txn == nullptr) return EINVAL;
+  const InCall in_call;  // an exit cannot end a transaction that is not tracked
   untrack(*txn);
   int code = txn->child != nullptr ? mdb_txn_commit(std::exchange(txn->child, nullptr)) : MDB_SUCCESS;
   if (code == MDB_SUCCESS) {
@@ -251,6 +258,7 @@ int mdb_txn_commit(MDB_txn* txn) {
 void mdb_txn_abort(MDB_txn* txn) {
   PASS_ON_IF_REAL(mdb_txn_abort, txn);
   if (txn == nullptr) return;
+  const InCall in_call;
   untrack(*txn);
   mdb_txn_abort(std::exchange(txn->child, nullptr));
   abort_handles(*txn);

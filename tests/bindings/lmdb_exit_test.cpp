@@ -1,5 +1,6 @@
 // A program that exits with its environment open.
 #include <filesystem>
+#include <fstream>
 
 #include "lmdb_fixture.h"
 #include "platform/calls.h"
@@ -62,6 +63,21 @@ TEST_F(DropInExit, GivesAnotherThreadNoErrorAndLosesNoneOfItsCommits) {
     ASSERT_TRUE(eventually([&] { return *committed > 20; }));
   });
   EXPECT_GE(std::stoi(stored("count")), *committed);
+}
+
+TEST_F(DropInExit, EndsTheWaitOfAThreadThatWantsToWrite) {
+  run_program([&] {
+    put(begin(), "key", "never committed");
+    static std::atomic<pid_t> waiter;
+    std::thread([&] { waiter = gettid(), begin(), _exit(1); }).detach();
+    ASSERT_TRUE(eventually([] {
+      std::string status;
+      std::getline(std::ifstream("/proc/self/task/" + std::to_string(waiter) + "/stat"), status);
+      return status.find(") S ") != std::string::npos;
+    }));
+  });
+  EXPECT_FALSE(has_log());
+  EXPECT_EQ(stored("key"), "value");
 }
 
 TEST_F(DropInExit, FromInsideACallLeavesTheLogToTheNextOpener) {

@@ -33,6 +33,11 @@ TEST_F(DropInReal, AProgramUsesOneAndItKeepsItsFormat) {
   EXPECT_EQ(std::system(("mdb_dump -p -s named '" + real.path() + "' | grep -q second").c_str()), 0);
 }
 
+TEST_F(DropInReal, TheRealLibraryMayHaveNoVersionInItsName) {
+  EXPECT_EQ(std::system(("HAS_UPSTREAM_LMDB=1 " LMDB_ALONE " '" + real.path() + "' 0").c_str()), 0);
+  EXPECT_EQ(access(real.file("data.mdb").c_str(), F_OK), 0);
+}
+
 TEST_F(DropInReal, OpeningOneKeepsTheProgramsLockOnItsFile) {
   EXPECT_TRUE(Child([&] {
                 const int file = ::open(real.file("data.mdb").c_str(), O_RDWR);

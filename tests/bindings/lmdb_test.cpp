@@ -283,6 +283,28 @@ TEST_F(DropIn, AFullMapTakesRowsAgainAfterDeletesAndAnotherProcessLearnsOfItsGro
   EXPECT_EQ(look_up("and another"), value_of(0));
 }
 
+TEST_F(DropIn, AWriterCanAdoptTheMapOfACommitWhoseFlushIsLate) {
+  const TempDir small;
+  map_bytes = 1 << 20;
+  ASSERT_EQ(open(small.path()), 0);
+  store("first", std::string(960 << 10, 'f'));
+  Child grower([&] {
+    ASSERT_EQ(mdb_env_set_mapsize(env, 64 << 20), 0);
+    MDB_txn* const txn = begin();
+    put(txn, "more", std::string(100 << 10, 'm'));
+    calls.on_sync = [own = gettid()](int /*descriptor*/) {
+      if (gettid() == own) raise(SIGSTOP);
+    };
+    mdb_txn_commit(txn);
+  });
+  ASSERT_TRUE(grower.stops());
+  MDB_txn* txn = nullptr;
+  ASSERT_EQ(mdb_txn_begin(env, nullptr, 0, &txn), MDB_MAP_RESIZED);
+  ASSERT_EQ(mdb_env_set_mapsize(env, 0), 0);
+  ASSERT_EQ(mdb_txn_begin(env, nullptr, 0, &txn), 0);
+  mdb_txn_abort(txn);
+}
+
 TEST_F(DropIn, AProgramNeverGetsTheChanceToDeleteAFileInLmdbsFormat) {
   mdb_env_close(std::exchange(env, nullptr));
   const std::string path = folder.file("other");
