@@ -14,7 +14,7 @@ constexpr uint64_t busy_streak = 64;  // commits in a row
 // A flush by one who cannot change the log's rights would find out too late, with the rows written. Root is no
 // exception, since in a container it may have no power over another user's file.
 FileChecks::FileChecks(const Region& region, const FileSet& files) : region_(region), files_(files) {
-  if (platform::own_user() != files_.side().log().status().owner) region_->marks.has_guest.store(1);
+  if (!files_.side().owns_log()) region_->marks.has_guest.store(1);
 }
 
 bool FileChecks::is_busy() {

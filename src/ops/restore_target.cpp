@@ -7,6 +7,7 @@
 #include "checkpoint/room.h"
 #include "files/file_match.h"
 #include "files/log_file.h"
+#include "files/side_files.h"
 #include "files/side_names.h"
 #include "legacy/leftovers.h"
 #include "shared/deadline.h"
@@ -88,6 +89,7 @@ void RestoreTarget::lock_out_others(const File& file) const {
   };
   if (!outwait_the_dying(is_held))
     fail(Errc::busy, path_, "is in use; close every handle on it, or restore to another name");
+  if (NoteFile::was_made_across_an_overlay(file, file)) fail_across_an_overlay(file, note_path(path_));
 }
 
 void RestoreTarget::check_replaceable(const File& file) const {

@@ -69,6 +69,7 @@ class Tender {
   const std::function<void()> on_alarm_ = [this] { rota_->call(*duty_); };
   // The thread's own.
   bool awaits_alarm_ = false;  // it has set the alarm, and has not heard it since
+  bool owns_log_ = false;
   Atomic<uint64_t>* post_ = nullptr;
   uint64_t posted_at_ = 0;
   uint32_t wakings_seen_ = region_->handles.tenders_wakings.load();

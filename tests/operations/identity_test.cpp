@@ -419,9 +419,13 @@ TEST_F(Identity, TheOtherSideOfAnOverlayIsRefusedWhileItIsOpen) {
         const std::string layers =
             "lowerdir=" + file("lower") + ",upperdir=" + file("upper") + ",workdir=" + file("work");
         if (mount("none", file("merged").c_str(), "overlay", 0, layers.c_str()) != 0) return;
+        Database other = open(file("other"));
+        backup(other, file("saved"));
         for (const auto& sides : {std::pair("merged/db", "upper/db"), std::pair("upper/db2", "merged/db2")}) {
           const Database database = open(file(sides.first));
           EXPECT_THAT([&] { open(file(sides.second)); }, FailsWith(Errc::incompatible, "overlay"));
+          EXPECT_THAT([&] { restore({file("saved")}, file(sides.second), {.replace = true}); },
+                      FailsWith(Errc::incompatible, "overlay"));
           commit(database, "t");
         }
         EXPECT_THAT(tables_of(file("upper/db")), ElementsAre("t"));

@@ -293,19 +293,25 @@ TEST_F(Idle, InACrowdAFewTendAndTheOthersTakeOverWhenThoseStop) {
 
 class IdleBesideACrowd : public Idle {
  protected:
-  // The crowd has every post until it gets that signal. The last handle would rest for an hour if it counted on the alarm.
-  void expect_takeover_after(int signal, const Options& options) {
-    instrumented::always_choose(nullptr);
-    const auto crowd = idle_child([&](const auto& idle) {
-      std::vector<Database> handles;
-      while (handles.size() < 40) handles.push_back(Database::open(path_));
-      ASSERT_TRUE(comes_to("tend.rests", [] {}));
-      idle();
-    });
+  void join_as_a_crowd(const auto& idle) {
+    std::vector<Database> handles;
+    while (handles.size() < 40) handles.push_back(Database::open(path_));
+    ASSERT_TRUE(comes_to("tend.rests", [] {}));
+    idle();
+  }
+  // It would rest for an hour if it counted on the alarm.
+  Database open_to_rest(const Options& options) {
     instrumented::always_choose("tend.rests_for_good");
     std::optional<Database> last;
-    ASSERT_TRUE(
+    EXPECT_TRUE(
         comes_to("tend.rests", [&] { put_rows(last.emplace(Database::open(path_, options)), "t", rows_); }));
+    return std::move(last).value();
+  }
+  // The crowd has every post until it gets that signal.
+  void expect_takeover_after(int signal, const Options& options) {
+    instrumented::always_choose(nullptr);
+    const auto crowd = idle_child([&](const auto& idle) { join_as_a_crowd(idle); });
+    const Database last = open_to_rest(options);
     crowd->signal(signal);
     ASSERT_TRUE(signal == SIGKILL ? crowd->is_killed() : crowd->stops());
     EXPECT_TRUE(comes_to("tend.copied_log", [&] { fs::remove(log_); }));
@@ -322,6 +328,26 @@ TEST_F(IdleBesideACrowd, TheAlarmOutlivesTheProcessThatSetIt) {
 
 TEST_F(IdleBesideACrowd, AHandleWithNoAlarmTakesNoLongRest) {
   expect_takeover_after(SIGSTOP, {.use_socket = false});
+}
+
+TEST_F(IdleBesideACrowd, TheLogsOwnerFollowsAChmodThoughOtherUsersDoTheChores) {
+  if (!may_change_user()) GTEST_SKIP() << "becoming another user is not permitted here";
+  instrumented::always_choose(nullptr);
+  const auto first = idle_child([&](const auto& idle) {
+    const Database database = Database::open(path_);
+    fs::permissions(fs::path(path_).parent_path(), fs::perms::all);
+    fs::permissions(path_, fs::perms{0666});
+    put_rows(database, "t", rows_);
+    idle();
+  });
+  const auto guests = idle_child([&](const auto& idle) {
+    become_user(4001);
+    join_as_a_crowd(idle);
+  });
+  const Database last = open_to_rest({});
+  first->kill();
+  fs::permissions(path_, fs::perms{0600});
+  EXPECT_TRUE(eventually([&] { return fs::status(log_).permissions() == fs::perms{0600}; }));
 }
 
 TEST_F(Idle, AProcessTendsAllItsDatabasesOnOneThreadWhoseDeathCutsEachLifeline) {

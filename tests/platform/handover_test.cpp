@@ -116,6 +116,19 @@ TEST_F(HandingBetweenUsers, RequestsThatAPausedMemberLeavesInItsSocketKeepNobody
   as(bob, [&] { expect_to_join(); });
 }
 
+TEST_F(HandingBetweenUsers, AUserWithMoreDescriptorsInQueuesThanTheSoftLimitStillAnswers) {
+  std::array<platform::Socket, 2> unread;
+  const auto running = member([&] {
+    const rlimit low{100, 1024};
+    ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &low), 0);
+    become_user(100'000 + getpid());  // whom no other test shares
+    unread = platform::socket_pair(SOCK_SEQPACKET);
+    for (int sent = 0; sent < 40; ++sent)
+      platform::send_message(unread[0]->descriptor(), 0, {STDERR_FILENO, STDERR_FILENO, STDERR_FILENO});
+  });
+  as(bob, [&] { expect_to_join(); });
+}
+
 TEST_F(HandingBetweenUsers, APausedMemberIsNamedToAnotherUserWhoGetsInOnceItRuns) {
   const auto alices = member(alice);
   stop(*alices);

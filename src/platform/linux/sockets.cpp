@@ -1,13 +1,19 @@
 #include "platform/linux/sockets.h"
 
 #include <sched.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 #include <sys/un.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <bit>
 
+#include "base/scope_exit.h"
+#include "platform/linux/affinity.h"
 #include "platform/linux/at.h"
 #include "platform/linux/signals_blocked.h"
 #include "platform/linux/system_error.h"
@@ -42,22 +48,50 @@ bool call_with_address(long call, int socket, std::string_view path) {
   return syscall(call, socket, &address, sizeof address) == 0;
 }
 
-// On a bare thread with a working directory of its own, while this one sleeps. A Thread would have to call unshare,
-// which containers refuse.
-bool call_from_directory(long call, int socket, const At& at) {
-  bool done = false;
-  auto work = [&] {
-    done = (at.directory == AT_FDCWD || syscall(SYS_fchdir, at.directory) == 0) &&
-           call_with_address(call, socket, at.name);
-  };
+// `work` runs with this thread's memory and descriptors, while this thread sleeps. Returns the id of what ran it, or -1.
+template <typename Work>
+int run_aside(int flags, Work work) {
   const auto run = [](void* given) {
-    (*static_cast<decltype(work)*>(given))();
+    (*static_cast<Work*>(given))();
     return 0;
   };
-  std::vector<char> stack(64 << 10);
+  constexpr size_t stack_bytes = 64 << 10;  // not from the heap, which the door's thread must not use
+  const long stack =
+      syscall(SYS_mmap, nullptr, stack_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1L, 0L);
+  if (stack == -1) return -1;
+  const ScopeExit unmap([&]() noexcept { syscall(SYS_munmap, stack, stack_bytes); });
   const SignalsBlocked blocked;
-  constexpr int flags = CLONE_VM | CLONE_FILES | CLONE_SIGHAND | CLONE_THREAD | CLONE_VFORK;
-  return bare_clone(run, stack.data() + stack.size(), flags, &work) > 0 && done;
+  return bare_clone(run, std::bit_cast<char*>(stack) + stack_bytes,
+                    flags | CLONE_VM | CLONE_FILES | CLONE_VFORK, &work);
+}
+
+// On a bare thread with a working directory of its own. A Thread would have to call unshare, which containers refuse.
+bool call_from_directory(long call, int socket, const At& at) {
+  bool done = false;
+  run_aside(CLONE_SIGHAND | CLONE_THREAD, [&] {
+    done = (at.directory == AT_FDCWD || syscall(SYS_fchdir, at.directory) == 0) &&
+           call_with_address(call, socket, at.name);
+  });
+  return done;
+}
+
+bool send_now(int socket, const msghdr& header) {
+  return syscall(SYS_sendmsg, socket, &header, MSG_DONTWAIT | MSG_NOSIGNAL) > 0;
+}
+
+// Linux passes no descriptor while its user has more of them in sockets' queues than the sender's soft limit, as requests to
+// paused processes can bring about. A child can raise that limit without changing the program's. A filter might kill for it.
+[[gnu::noinline]] bool send_past_soft_limit(int socket, const msghdr& header) {
+  rlimit limit{};
+  if (has_call_filter() || getrlimit(RLIMIT_NOFILE, &limit) != 0 || limit.rlim_cur == limit.rlim_max)
+    return false;
+  limit.rlim_cur = limit.rlim_max;
+  bool is_sent = false;
+  const int child = run_aside(0, [&] {
+    is_sent = syscall(SYS_prlimit64, 0, RLIMIT_NOFILE, &limit, nullptr) == 0 && send_now(socket, header);
+  });
+  if (child > 0) uninterrupted([&] { return syscall(SYS_wait4, child, nullptr, __WALL, nullptr); });
+  return is_sent;
 }
 
 // An address has room for only 107 bytes, and neither `call` takes a directory with it. After a rename or a chroot, the
@@ -90,7 +124,8 @@ bool send_message(int socket, uint64_t word, std::initializer_list<int> files) {
   rights->cmsg_type = SCM_RIGHTS;
   std::ranges::copy(files, reinterpret_cast<int*>(CMSG_DATA(rights)));
   envelope.header.msg_controllen = CMSG_SPACE(files.size() * sizeof(int));
-  return syscall(SYS_sendmsg, socket, &envelope.header, MSG_DONTWAIT | MSG_NOSIGNAL) > 0;
+  return send_now(socket, envelope.header) ||
+         (errno == ETOOMANYREFS && send_past_soft_limit(socket, envelope.header));
 }
 
 std::optional<Message> receive_message(int socket) {
