@@ -190,6 +190,19 @@ TEST_F(Nodes, AStandbyRefusesEveryWriteAfterAnyEndOfItsRelay) {
   EXPECT_EQ(Node(b_path_).relay.last(), a().relay.last());
 }
 
+TEST_F(Nodes, ALogThatIsGivenUpDuringTheLastCloseIsRemoved) {
+  const std::string path = b_path_ + "-lone";
+  const auto closer = stop_child_at("piece.before_announce", [&] {
+    Node node(path, {});
+    node.relay.set_log_keep_bytes(1 << 20);
+    put_rows(node.db, "t", {{"key", "value"}});
+  });
+  Node(path, {}).relay.set_log_keep_bytes(0);
+  closer->resume();
+  EXPECT_TRUE(closer->succeeds());
+  EXPECT_FALSE(fs::exists(path + "-commits"));
+}
+
 TEST_F(Nodes, AStandbyCatchesUpFromALogThatOutlivedResetsClosesAndCrashes) {
   start_lagging();
   a_.reset();

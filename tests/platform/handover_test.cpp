@@ -67,6 +67,15 @@ class Handing : public testing::Test {
   std::string path_ = dir_.file("db");
 };
 
+// As a salvage does, or a reader who saw the file before its upgrade, just before it finds the session and gives way.
+TEST_F(Handing, OneWhoIsPausedAsItTriesToFreezeALiveDatabaseKeepsNobodyOut) {
+  const auto running = member([] {});
+  const File freezer = File::open(path_, Access::read).value();
+  constexpr uint64_t frozen_byte = (uint64_t{1} << 61) + 1;
+  ASSERT_TRUE(freezer.try_lock(frozen_byte, 1, platform::LockKind::shared));
+  expect_to_join();
+}
+
 // Between users, only the door leads to the memory.
 class HandingBetweenUsers : public Handing {
  protected:
