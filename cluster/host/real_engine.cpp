@@ -291,6 +291,8 @@ bool RealEngine::take_part(const CopyPart& part) try {
   if (error.code() == Errc::corrupt && receiver_) refusing([&] { receiver_->discard(); });
   receiver_.reset();
   if (!replica_ && has_database_at(path_)) throw;
+  // The copy would end that log anyway.
+  if (replica_ && error.code() == Errc::no_space) refusing([&] { pager().give_up_kept_log(); });
   throw Refused(error.what());
 }
 

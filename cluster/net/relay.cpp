@@ -146,6 +146,11 @@ std::string Relay::address_of(const Name& peer) const {
   return found == links_.end() ? "" : found->address;
 }
 
+bool Relay::has_somewhere_to_join() const {
+  return std::ranges::any_of(options_.join,
+                             [&](const auto& address) { return !led_here_at_.contains(address); });
+}
+
 void Relay::wait(std::unique_lock<std::mutex>* lock, const StayAwake& stay_awake) {
   std::vector<pollfd> waits{{bell_.number(), POLLIN, 0}, {listener_ ? listener_->number() : -1, POLLIN, 0}};
   if (steady_now() < accept_at_) waits.back().events = 0;
@@ -204,7 +209,10 @@ void Relay::dial_peers() {
     for (const Name& peer : elected_->peers_to_dial())
       dial(peer, elected_->record().members.at(peer).address);
     std::erase_if(failures_, [&](const auto& failure) {
-      const auto has_it = [&](const auto& member) { return member.second.address == failure.first; };
+      const auto has_it = [&](const auto& member) {
+        return member.second.address == failure.first && member.first != options_.name &&
+               link_to(member.first) == nullptr;
+      };
       return std::ranges::none_of(elected_->record().members, has_it);
     });
   } else if (spare_) {
@@ -230,8 +238,13 @@ void Relay::close_links_to_old_addresses(const Record& record) {
 }
 
 void Relay::dial(const Name& peer, const std::string& address) try {
-  const auto is_under_way = [&](const Link& link) { return link.was_dialled && link.address == address; };
+  const auto is_under_way = [&](const Link& link) {
+    return link.was_dialled && link.address == address && (fixed_ || link.peer == peer);
+  };
   if (std::ranges::any_of(links_, is_under_way)) return;
+  if (const auto own = led_here_at_.find(address);
+      own != led_here_at_.end() && steady_now() - own->second < rival_look_gap)
+    return;
   if (auto socket = dialer_.dial(address)) add_link(std::move(*socket), peer, address);
 } catch (const Refused& refused) {
   if (!leads_alone()) note_failure(peer, address, refused.what());
@@ -275,7 +288,9 @@ void Relay::read(Link& link) {
       participant_->receive(link.peer, *message, steady_now());
     }
   }
-  if (link.connection.stream().bytes_arrived() != arrived_before) participant_->hear(link.peer, steady_now());
+  if (link.connection.stream().bytes_arrived() == arrived_before) return;
+  link.heard_at = steady_now();
+  participant_->hear(link.peer, link.heard_at);
 }
 
 // Where it says no without a cause, our greeting has told the peer why.
@@ -300,12 +315,17 @@ bool Relay::is_of_our_kind(const Link& link, const Greeting& theirs) {
 }
 
 void Relay::admit(Link& link, const Greeting& theirs) {
+  if (link.was_dialled) led_here_at_.erase(link.address);
   if (!is_of_our_kind(link, theirs)) return close(link);
   if (!link.was_dialled) link.address = theirs.address;
   Link* earlier = link_to(theirs.from);
+  // Clones of one machine have one address too, but only a relay that has restarted leaves its old link silent.
+  const auto is_another = [&] {
+    return earlier->address != link.address ||
+           steady_now() - earlier->heard_at < 2 * options_.settings.silence;
+  };
   // A machine that was replaced may not know it, and would take its successor's link at each attempt.
-  if (earlier != nullptr &&
-      (elected_ ? elected_->listens_to(theirs.from) : fixed_ && earlier->address != link.address)) {
+  if (earlier != nullptr && (elected_ ? elected_->listens_to(theirs.from) : fixed_ && is_another())) {
     if (link.was_dialled) return close(link);  // one primary under two addresses
     const std::string cause =
         "the relay at " + earlier->address + " already has the name '" + theirs.from + "'; use --name";
@@ -316,6 +336,7 @@ void Relay::admit(Link& link, const Greeting& theirs) {
   if (earlier != nullptr) close(*earlier);
   link.peer = theirs.from;
   link.has_greeted = true;
+  link.heard_at = steady_now();
   if (link.connection.stream().peer_is_old()) link.condition.emplace();
   send_condition(link);
   failures_.erase(link.address);
@@ -353,7 +374,7 @@ void Relay::attempt(Link& link, const std::function<void()>& work) try {
   if (!link.is_closed) work();
 } catch (const Refused& refused) {
   if (fixed_ && dynamic_cast<const ReachedItself*>(&refused) != nullptr) {
-    if (link.was_dialled) std::erase(options_.join, link.address);
+    if (link.was_dialled) led_here_at_[link.address] = steady_now();
     failures_.erase(link.address);
   } else if (link.peer.empty()) {
     log(std::string("refused a connection: ") + refused.what());

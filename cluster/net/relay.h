@@ -74,7 +74,7 @@ class Relay {
   const RelayOptions& options() const { return options_; }
   const Record* record() const { return elected_ ? &elected_->record() : nullptr; }
   const Participant& node() const { return *participant_; }
-  bool has_somewhere_to_join() const { return !options_.join.empty(); }
+  bool has_somewhere_to_join() const;
   std::string address_of(const Name& peer) const;  // empty unless it has a link
   // Why each address that was dialled in vain has no link.
   const std::map<std::string, std::string>& failures() const { return failures_; }
@@ -89,6 +89,7 @@ class Relay {
     bool looks_for_rival;
     std::string refusal{};     // by the peer, which may be why it closes the link
     bool has_greeted = false;  // and so the node knows of it
+    Time heard_at{};
     bool is_ready = true;
     bool has_more = false;  // that may have been read from the socket already
     bool is_closed = false;
@@ -130,6 +131,8 @@ class Relay {
   std::optional<Greeting> rival_;
   std::map<Name, Time> shunned_until_;
   Condition condition_;
+  std::map<std::string, Time>
+      led_here_at_;  // addresses whose last attempt did. A name or a floating address may move
   Dialer dialer_;
   std::list<Link> links_;
   std::map<std::string, std::string> failures_;

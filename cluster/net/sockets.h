@@ -16,6 +16,10 @@ class Descriptor {
   // Takes what a system call returned, and throws with `attempt` and errno if that failed.
   Descriptor(int number, const std::string& attempt);
   Descriptor(Descriptor&& other) noexcept : number_(std::exchange(other.number_, -1)) {}
+  Descriptor& operator=(Descriptor&& other) noexcept {
+    std::swap(number_, other.number_);
+    return *this;
+  }
   ~Descriptor();
 
   int number() const { return number_; }

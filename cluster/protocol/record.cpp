@@ -12,9 +12,9 @@ Member& member_of(Record& record, const Name& name) {
   return found->second;
 }
 
-void check_address_is_free(const Record& record, const Name& name, const std::string& address) {
+void check_address_is_free(const Record& record, const std::string& address) {
   for (const auto& [other, member] : record.members) {
-    if (other != name && member.address == address)
+    if (member.address == address)
       throw Refused(std::string(address).append(" is already the address of '").append(other) + "'");
   }
 }
@@ -99,14 +99,14 @@ Record Record::found(const Name& name, const std::string& address, const Point& 
 void Record::add(const Name& name, const std::string& address, Duty duty) {
   check_name(name);
   if (members.contains(name)) throw Refused("the cluster already has a member named '" + name + "'");
-  check_address_is_free(*this, name, address);
+  check_address_is_free(*this, address);
   members[name] = {.address = address, .duty = duty};
   removed.erase(name);
 }
 
+// Another member may still be listed at that address, since hosts can trade them. A greeting names whom it is for.
 void Record::move(const Name& name, const std::string& address, Duty duty) {
   Member& member = member_of(*this, name);
-  check_address_is_free(*this, name, address);
   if (duty != Duty::vote) check_another_may_vote(*this, name);
   member.address = address;
   if (member.duty != Duty::leave) member.duty = duty;

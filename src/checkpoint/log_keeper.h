@@ -34,6 +34,8 @@ class LogKeeper {
   void make_room_later() noexcept;
   // For a commit that got Errc::no_space: makes the log as short as it can be. False if it was already.
   bool free_disk_space(const Deadline& deadline);
+  // Gives free segments, and some of the kept log, back to the file system. False if there were none.
+  bool trim_all(const Deadline& deadline);
 
   // It takes one step of a checkpoint however late it is, so a short backlog needs no time allowed for it. On a node it
   // may stop short, at the confirmed position.
@@ -58,7 +60,6 @@ class LogKeeper {
   platform::Nanos time_to_stand_back(platform::Nanos now);
   LogPosition reachable(LogPosition wanted, const Deadline& deadline);
   void trim(Tools& tools, bool idle);
-  bool trim_all(const Deadline& deadline);
   bool force_reuse(const Deadline& deadline);
   void reuse_if_wanted(const Deadline& deadline);
   std::unique_lock<platform::Mutex> lock_unless(const std::function<bool()>& is_done,

@@ -29,6 +29,7 @@ class Site {
   std::string path() const { return directory_.file("yard.db"); }
   std::string home() const { return directory_.file(".yard.db-relay"); }
   std::string address() const;  // by a host's name
+  void trade_addresses(Site& other) { std::swap(port_, other.port_); }
   Database open() const;
   void remove_database() const;
 

@@ -252,6 +252,17 @@ TEST_F(Quorum, ASpareConfirmsCommitsWhileItsRelayIsPausedAndIsReplacedIfKilled) 
   check({&a_, &b_, &c_});
 }
 
+TEST_F(Quorum, HostsThatTradeAddressesComeBack) {
+  start();
+  clients_.clear();
+  for (Site* host : hosts_) host->stop();
+  a_.trade_addresses(b_);
+  b_.trade_addresses(c_);
+  for (Site* host : hosts_) host->start();
+  await_whole();
+  check({&a_, &b_, &c_});
+}
+
 // Traces a process and its new threads until one makes a child, and then kills it. The child stays stopped at its first instruction.
 pid_t kill_as_it_spawns(pid_t parent) {
   std::set<pid_t> threads{parent};

@@ -1,8 +1,12 @@
 // Standbys that may lag, through the programs that users run.
+#include <sys/mount.h>
+
 #include <fstream>
 #include <future>
+#include <thread>
 
 #include "api/state.h"
+#include "base/scope_exit.h"
 #include "fleet.h"
 #include "refusals.h"
 #include "replica/copy_receiver.h"
@@ -473,6 +477,94 @@ TEST_F(Standbys, ARelayWaitsForADiskThatFailsAsItStarts) {
   ASSERT_EQ(getrlimit(RLIMIT_FSIZE, &own), 0);
   ASSERT_EQ(prlimit(b_.relay_id(), RLIMIT_FSIZE, &own, nullptr), 0);
   workload_.await_newest(b_);
+}
+
+// Passes one connection on, until either end closes it.
+void forward(const Descriptor& listener, const Site& to, const std::stop_token& stop) {
+  const std::optional<Descriptor> caller = accept_from(listener);
+  if (!caller) return std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  const Descriptor callee = dial(look_up("127.0.0.1:" + Address(to.address()).port).front());
+  std::array<pollfd, 2> ends{{{caller->number(), POLLIN, 0}, {callee.number(), POLLIN, 0}}};
+  std::array<char, 4096> bytes{};
+  while (!stop.stop_requested() && poll(ends.data(), ends.size(), 10) >= 0) {
+    for (const size_t from : {0, 1}) {
+      if (ends[from].revents == 0) continue;
+      const ssize_t size = recv(ends[from].fd, bytes.data(), bytes.size(), 0);
+      if (size <= 0 || send(ends[1 - from].fd, bytes.data(), size, MSG_NOSIGNAL) != size)
+        throw Refused("it has ended");
+    }
+  }
+}
+
+TEST_F(Standbys, AnAddressThatLedToTheRelayItselfIsTriedAgain) {
+  const Port floating;
+  a_.relay_options = {"--join", floating.address()};
+  start_and_await({&b_});
+  const Descriptor listener = listen_on(floating.address());
+  std::atomic<Site*> leads_to = &a_;
+  std::atomic<bool> was_used = false;
+  const std::jthread forwarder([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      try {
+        forward(listener, *leads_to, stop);
+      } catch (const Refused&) {
+        was_used = true;
+      }
+    }
+  });
+  await("the relay to reach itself", [&] { return was_used.load(); });
+  a_.expect_command({"demote"}, 0, "is a standby now");
+  await("a promotion", [&] { return b_.command({"promote", "--accept-loss"}).status == 0; });
+  leads_to = &b_;
+  a_.await_status(0, "following");
+}
+
+TEST_F(Standbys, ACloneWithTheSameNameAndAddressIsRefused) {
+  start_and_await({&b_});
+  c_.relay_options = {"--join", a_.address(), "--name",
+                      "b",      "--address",  "127.0.0.1:" + Address(b_.address()).port};
+  c_.start();
+  await("a verdict", [&] { return a_.times_logged("already has the name") + c_.times_logged(copied) != 0; });
+  EXPECT_NE(a_.times_logged("already has the name"), 0U);
+}
+
+TEST_F(Standbys, TheKeptLogGivesWayToACopy) {
+  const fs::path folder = fs::path(b_.path()).parent_path();
+  if (unshare(CLONE_NEWNS) != 0 || mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) != 0 ||
+      mount("none", folder.c_str(), "tmpfs", 0, "size=200m,mode=700") != 0)
+    GTEST_SKIP() << "this needs the right to mount";
+  const ScopeExit unmount([&]() noexcept { umount2(folder.c_str(), MNT_DETACH); });
+  const auto overwrite = [&](char first, char last) {
+    for (char letter = first; letter <= last; ++letter) {
+      for (int row = 0; row < 200; ++row)
+        primary_.update([&](Transaction& each) {
+          each.put(each.create_table("wide"), std::to_string(row), std::string(2000, letter));
+        });
+      primary_.checkpoint();
+    }
+  };
+  const auto await_same_rows = [&] {
+    Database standby = b_.open();
+    await("the standby to catch up", [&] {
+      Snapshot theirs = primary_.snapshot();
+      Snapshot own = standby.snapshot();
+      return digest_of_rows(own) == digest_of_rows(theirs);
+    });
+  };
+  start_and_await({&b_});
+  overwrite('a', 't');
+  await_same_rows();
+  a_.stop();
+  b_.open().checkpoint();
+  b_.signal(SIGSTOP);
+  keep_little_log();
+  a_.start();
+  a_.await_log("listens on", 2);
+  overwrite('u', 'z');
+  for (std::ofstream filler(folder / "filler"); filler;) filler << std::string(1 << 16, 'x');
+  b_.signal(SIGCONT);
+  await_same_rows();
+  EXPECT_GE(a_.times_logged("sending 'b'"), 2U);
 }
 
 }  // namespace
