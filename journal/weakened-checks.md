@@ -16,7 +16,7 @@ In 0.7 the *lead*, the *fixer of the disk's layers* and the *checker* put some b
 | T15 | Any disk fault excused a durable ticket's denial | Replaced. It is never called lost, and is forgotten only if the history dropped an epoch, though that may be another epoch | lead | Read. The feed's follower had the same excuse, which the checker narrowed likewise |
 | T17 | Pretended damage struck only until the first report | Replaced. It repeats until the faults stop | checker | The search |
 | T20 | Seven planted bugs were deleted | Restored: six in 0.7, and `onlookers_share_a_berth` in 8b1c147e | lead | The six are caught within 233 seeds, each of which passes without its bug |
-| T21 | No planted bug removed just one of the flusher's rechecks | Replaced by `first_copy_without_recheck` and `twin_without_recheck`. Other patches still break two guards | lead | Caught at seeds 13 and 1 |
+| T21 | No planted bug removed just one of the flusher's rechecks | Replaced by `first_copy_without_recheck` and `twin_without_recheck`. Other patches still break two guards | lead | Caught at seeds 4 and 1, once the lead had undone [a fix's masking](masked-planted-bugs.md#masked-by-the-fixes-of-07) of the second |
 | T23 | The test of a damaged last flush with no note was deleted | Restored as `LogDamage.ToTheLastFlushIsRefusedAtOnceWithoutTheNote` | fixer | Read; it passes |
 | T26 | Seven tests were steadied | The test of a background drain again requires that the hidden trees go, now after further commits. The other six had kept their assertions | checker | Read all seven changes |
 | T27 | The test of a very long kept log was deleted | Restored, but not under ThreadSanitizer | lead | It passes in 13 s |
@@ -57,7 +57,7 @@ The checker wrote all but the last, and saw each fail with its fix taken out.
 | T22 | Guards whose removal the simulator does not catch | Not tried again |
 | T24, T25 | Tests that format 3 removed or widened | Not read again |
 | T30 | A large transaction's last commit may be stretched | No test. Seven workloads in which that commit pushes out the whole feed all passed without the fix, so none was kept |
-| T33 | A checkpoint keeps its turn while it waits for zeros; naps in a crowd | No test, and none was tried |
+| T33 | A checkpoint keeps its turn while it waits for zeros; naps in a crowd | No test. Without the first fix, 400 seeds of `slow-disk` still pass |
 | T34 | Syncs whose tests only watch the calls | No power was cut, and no bug was planted |
 | T35 | A standby that catches up holds up no other | No test, and none was tried |
 | T36 | The released engine was not the one that was searched | The search below is far too small to settle that |

@@ -88,6 +88,9 @@ TEST_F(Sql, SavepointsWorkWithTheJournalOff) {
 
 TEST_F(Sql, SecureDeleteClaimsNothingAndLeavesNothingAfterACompaction) {
   EXPECT_EQ(connect().text("pragma secure_delete = on"), "");
+  int answers = 0;  // that text is empty for no row too
+  connect().for_each_row("pragma secure_delete = on", {}, [&](sqlite3_stmt* /*row*/) { ++answers; });
+  EXPECT_EQ(answers, 1);
   connect().run(
       "pragma secure_delete = off; update t set n = 'SECRET'; pragma secure_delete = on; delete from t");
   Database database = Database::open(dir_.file());
