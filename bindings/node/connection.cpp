@@ -1,5 +1,6 @@
 #include "node/connection.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace wharf::node {
@@ -32,6 +33,7 @@ std::shared_ptr<Handle> Connection::detach() {
   records.clear();
   feeds.clear();
   writer_.stop();
+  for (Helper& helper : helpers_) helper.thread.stop();
   std::exchange(loop_, nullptr)->close();
   return std::move(handle_);
 }
@@ -87,6 +89,35 @@ void Connection::commit(uint64_t call, std::function<wharf_status(wharf_ticket*)
       });
     }
   });
+}
+
+napi_value Connection::in_own_thread(const Call& call, std::function<Finish()> work) {
+  Connection& self = of(call);
+  Helper& helper = *std::ranges::min_element(self.helpers_, {}, &Helper::jobs);
+  const auto settle = [&self, &helper, number = call.count(call[1])](const Finish& finish) {
+    --helper.jobs;
+    napi_value error = self.js_.undefined();
+    napi_value result = error;
+    try {
+      result = finish(self.js_);
+    } catch (const std::exception&) {
+      error = self.js_.error(std::current_exception());
+    }
+    self.loop_->call("settleWith", {self.js_.number(number), error, result});
+  };
+  helper.thread.add([&self, settle, work = std::move(work)] {
+    Finish finish;
+    try {
+      finish = work();
+    } catch (const std::exception&) {
+      finish = [failure = std::current_exception()](const Js& /*js*/) -> napi_value {
+        std::rethrow_exception(failure);
+      };
+    }
+    self.loop_->post([settle, finish = std::move(finish)] { settle(finish); });
+  });
+  ++helper.jobs;
+  return nullptr;
 }
 
 void Connection::update(uint64_t call) {

@@ -49,6 +49,9 @@ class Connection {
   // `order` runs on the writer's thread. The call is settled once its ticket is durable.
   void commit(uint64_t call, std::function<wharf_status(wharf_ticket*)> order);
   void update(uint64_t call);
+  // in_background, for work that may wait for another process. On libuv's pool that would hold up the program's files and
+  // its exit. The second argument is the call's number.
+  static napi_value in_own_thread(const Call& call, std::function<Finish()> work);
 
   Registry<View> views{"snapshot or transaction"};
   Registry<std::shared_ptr<wharf_records>> records{"table of records"};
@@ -66,6 +69,11 @@ class Connection {
   std::mutex waits_mutex_;
   std::unordered_map<uint64_t, uint64_t> calls_by_wait_;
   Writer writer_;
+  struct Helper {
+    Writer thread;
+    size_t jobs = 0;
+  };
+  std::array<Helper, 4> helpers_;
 };
 
 void export_database(const Js& js, napi_value exports);

@@ -65,8 +65,8 @@ napi_value end_body(const Call& call) {
 }
 
 napi_value table(const Call& call) {
-  const std::string name = call.name(call[1], "a table's name");
-  return in_background(call, [name, handle = Connection::of(call).handle()]() -> Finish {
+  const std::string name = call.name(call[2], "a table's name");
+  return Connection::in_own_thread(call, [name, handle = Connection::of(call).handle()]() -> Finish {
     wharf_table id = 0;
     check(wharf_open_table(handle->db.get(), name.c_str(), &id));
     return [id](const Js& js) { return js.bigint(id); };

@@ -18,11 +18,11 @@ wharf_feed* feed_of(const Call& call) {
   return Connection::of(call).feeds.at(call.count(call[1])).get();
 }
 
-// (connection, epoch, number)
+// (connection, call, epoch, number)
 napi_value open(const Call& call) {
   Connection& connection = Connection::of(call);
-  return in_background(
-      call, [&connection, handle = connection.handle(), after = point_of(call, 1)]() -> Finish {
+  return Connection::in_own_thread(
+      call, [&connection, handle = connection.handle(), after = point_of(call, 2)]() -> Finish {
         wharf_feed* opened = nullptr;
         check(wharf_feed_open(handle->db.get(), after, &opened));
         const std::shared_ptr<wharf_feed> feed(opened,

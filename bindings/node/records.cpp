@@ -103,12 +103,12 @@ wharf_txn* txn_of(const Call& call) {
   return Connection::view_of(call).txn;
 }
 
-// (connection, name, definition)
+// (connection, call, name, definition)
 napi_value define(const Call& call) {
   Connection& connection = Connection::of(call);
-  const std::string name = call.name(call[1], "a table's name");
-  const std::string definition = call.name(call[2], "a definition");
-  return in_background(call, [=, &connection, handle = connection.handle()]() -> Finish {
+  const std::string name = call.name(call[2], "a table's name");
+  const std::string definition = call.name(call[3], "a definition");
+  return Connection::in_own_thread(call, [=, &connection, handle = connection.handle()]() -> Finish {
     wharf_records* made = nullptr;
     check(wharf_records_define(handle->db.get(), name.c_str(), definition.c_str(), &made));
     return [&connection, records = std::shared_ptr<wharf_records>(made, wharf_records_close)](const Js& js) {
@@ -124,16 +124,17 @@ napi_value open(const Call& call) {
   return call.number(Connection::of(call).records.add({records, wharf_records_close}));
 }
 
-// (connection, records), and the same for the next.
+// (connection, records)
 napi_value close(const Call& call) {
   Connection::of(call).records.remove(call.count(call[1]));
   return nullptr;
 }
 
+// (connection, call, records)
 napi_value sweep(const Call& call) {
   Connection& connection = Connection::of(call);
-  return in_background(
-      call, [handle = connection.handle(), records = connection.records.at(call.count(call[1]))]() -> Finish {
+  return Connection::in_own_thread(
+      call, [handle = connection.handle(), records = connection.records.at(call.count(call[2]))]() -> Finish {
         uint64_t erased = 0;
         check(wharf_records_sweep(records.get(), handle->db.get(), &erased));
         return [erased](const Js& js) { return js.number(erased); };

@@ -68,6 +68,10 @@ Ref table(DatabaseObject& self, const Arguments& arguments) {
 // A new transaction may have to read the root. In a cluster it may also wait for other nodes.
 template <class Begun>
 Begun begin_by(DatabaseObject& self, Begun (Database::*begin)()) {
+  if (self.attached_at_fork != fork_count()) {  // a child's first call opens the files, which may wait
+    waiting(self, [](Database& inherited) { return inherited.role(); });
+    self.attached_at_fork = fork_count();
+  }
   Database& database = self.handle();
   if (database.role().role != Role::lone)
     return waiting(self, [&](Database& node) { return (node.*begin)(); });

@@ -36,6 +36,7 @@ class DatabaseObject {
   std::optional<Database> database;
   std::atomic<bool> closed = false;
   Ref reopen_arguments;
+  uint64_t attached_at_fork = fork_count();
 
  private:
   std::vector<std::thread::id>& callers();

@@ -23,13 +23,19 @@ void await_quorum(const Region& region, LogPosition position, CommitNumber own, 
           "the commit was ordered, but this node is no longer the primary; read the data to find out");
     }
     if (reached_to >= position) return;
-    if (deadline.interrupted() || (deadline.passed() && confirmed(region).position < position))
-      fail_unconfirmed(region.path());
+    if (deadline.interrupted()) fail_unconfirmed(region.path());
+    if (deadline.passed() && confirmed(region).position < position) give_up_on_quorum(region);
     const platform::Nanos now = platform::now();
     if (std::exchange(seen, reached_to) != reached_to) seen_at = now;
     if (now - seen_at >= stall_time) region->node.stalled_at.raise(seen + 1);
     await_confirmed_past(region, position - 1, deadline.nap(Deadline::poll_interval), own);
   }
+}
+
+void give_up_on_quorum(const Region& region) {
+  const LogPosition seen = confirmed(region).position;
+  if (has_tail(region)) region->node.stalled_at.raise(seen + 1);
+  fail_unconfirmed(region.path());
 }
 
 void fail_unconfirmed(std::string_view path) {

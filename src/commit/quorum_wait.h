@@ -15,5 +15,7 @@ struct TakenBack : Error {
 // Returns once `position` is confirmed. Otherwise Errc::outcome_unknown. `own` is as for await_confirmed_past.
 void await_quorum(const Region& region, LogPosition position, CommitNumber own, const Deadline& deadline);
 [[noreturn]] void fail_unconfirmed(std::string_view path);  // the same
+// The same for a wait that has timed out. No more commits are ordered until one is confirmed.
+[[noreturn]] void give_up_on_quorum(const Region& region);
 
 }  // namespace wharf

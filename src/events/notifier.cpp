@@ -23,7 +23,7 @@ class TicketWatch final : public ops::Watch {
     if (database_.poll(ticket_)) return {Change::Kind::certain, ticket_.position};
     // A flush ends or fails by itself, but a majority may stay away for good.
     if (awaits_relay(pager_.log().region()) && !pager_.log().is_followed() && deadline_.passed())
-      pager_.outcomes().after_ordering(ticket_, [&] { fail_unconfirmed(pager_.path()); });
+      pager_.outcomes().after_ordering(ticket_, [&] { give_up_on_quorum(pager_.log().region()); });
     return {Change::Kind::none, seen};
   }
 
@@ -155,7 +155,7 @@ uint64_t Notifier::expect_change(Table table, const Range& keys, Position after)
 
 uint64_t Notifier::expect_feed(Point after) {
   State& state = live(state_);
-  return state.begin(ops::watch_feed(state.pager, after.number));
+  return state.begin(ops::watch_feed(state.pager, after));
 }
 
 void Notifier::cancel(uint64_t wait) {

@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "feed/shelf.h"
+#include "ops/feed_points.h"
 #include "ops/watch.h"
 #include "shared/page_alarms.h"
 
@@ -24,7 +25,7 @@ class NotingReader final : public PageReader {
 // Its telltales are the pages that told it that there was nothing to read.
 class FeedWatch final : public Watch {
  public:
-  FeedWatch(Pager& pager, CommitNumber after) : pager_(pager), after_(after) {}
+  FeedWatch(Pager& pager, Point after) : pager_(pager), after_(after) {}
 
   Change catch_up() override {
     const LogPosition since = std::exchange(seen_, pager_.confirmed());
@@ -44,22 +45,27 @@ class FeedWatch final : public Watch {
  private:
   // A feed that has ended or moved on is news too: the consumer's next read says so.
   bool has_news(PageReader& pages) const {
-    const auto volume = feed::is_enabled(pages) ? tree::find_volume_after(pages, after_) : std::nullopt;
+    const auto volume =
+        feed::is_enabled(pages) ? tree::find_volume_after(pages, after_.number) : std::nullopt;
     if (!volume) return true;
     const auto cursor = std::make_unique<tree::Cursor>(pages, volume->commits);
-    cursor->seek(feed::commit_key(after_ + 1));
-    return cursor->valid();
+    cursor->seek(feed::commit_key(after_.number + 1));
+    if (cursor->valid()) return true;
+    if (point_of(feed::last_mark(pages, *volume, after_.number)) == after_) return false;
+    if (pager_.ask_history([&](const History& history) { return history.find(after_); }).fate == Fate::absent)
+      fail_other_history(pager_.path(), after_.number);
+    return false;
   }
 
   Pager& pager_;
-  CommitNumber after_;
+  Point after_;
   LogPosition seen_{};
   std::vector<PageId> telltales_;
 };
 
 }  // namespace
 
-std::unique_ptr<Watch> watch_feed(Pager& pager, CommitNumber after) {
+std::unique_ptr<Watch> watch_feed(Pager& pager, Point after) {
   return std::make_unique<FeedWatch>(pager, after);
 }
 

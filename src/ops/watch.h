@@ -30,7 +30,7 @@ class Watch {
 // `after` must be confirmed by the time of the first `catch_up`.
 std::unique_ptr<Watch> watch_commits(Pager& pager, LogPosition after);
 std::unique_ptr<Watch> watch_rows(Pager& pager, Table table, const Range& keys, LogPosition after);
-std::unique_ptr<Watch> watch_feed(Pager& pager, CommitNumber after);
+std::unique_ptr<Watch> watch_feed(Pager& pager, Point after);
 
 // A position as it is, or one just after the commit that a ticket's token names, which must be confirmed.
 LogPosition position_for(Database& database, Position after);

@@ -400,3 +400,15 @@ testOnDatabase('begin shows no commit that may yet be lost', async ({ db, table,
   await db.put(table, 'later', 'v');
   assert.equal(found, undefined);
 });
+
+testOnDatabase('a wait for another process holds up neither files nor the exit', async ({ path }) => {
+  const said = await runProcess(
+    path,
+    `require('node:child_process').execFileSync(process.env.SET_ROLE, [${JSON.stringify(path)}, 'replaced']);
+     for (const name of 'abcdefgh') db.table(name).catch(() => console.log('timed out'));
+     await require('node:fs/promises').stat('.');
+     console.log('exits');
+     process.exit(0);`,
+  );
+  assert.equal(said, 'exits\n');
+});

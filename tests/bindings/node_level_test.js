@@ -10,3 +10,14 @@ const { WharfLevel } = require(join(packageFolder, 'level.js'));
 
 let count = 0;
 suite({ test, factory: (options) => new WharfLevel(join(folder, `${++count}.db`), options) });
+
+test('a seek outside the range ends the iterator', async (t) => {
+  const level = new WharfLevel(join(folder, 'seek.db'));
+  await level.batch([...'345'].map((key) => ({ type: 'put', key, value: key })));
+  for (const reverse of [false, true]) {
+    const keys = level.keys({ gt: '3', lt: '5', reverse });
+    keys.seek(reverse ? '5' : '3');
+    t.same(await keys.all(), []);
+  }
+  await level.close();
+});

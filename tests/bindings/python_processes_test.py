@@ -1,5 +1,6 @@
 """Threads, signals, fork and spawn."""
 
+import fcntl
 import multiprocessing
 import os
 import signal
@@ -38,6 +39,24 @@ class Sharing(DatabaseTest):
 
     def test_a_handle_works_after_spawn(self):
         self.check_no_increment_is_lost(multiprocessing.get_context("spawn").Process)
+
+    def test_a_childs_other_threads_run_while_its_first_snapshot_opens_the_files(self):
+        def in_child():
+            is_locked.wait()
+            threading.Timer(0.2, thread_has_run.set).start()
+            self.db.snapshot().close()
+
+        context = multiprocessing.get_context("fork")
+        is_locked, thread_has_run = context.Event(), context.Event()
+        child = context.Process(target=in_child)
+        child.start()
+        self.db.close()
+        with open(self.path, "r+b") as file:
+            fcntl.lockf(file, fcntl.LOCK_EX)
+            is_locked.set()
+            thread_has_run.wait()
+        child.join()
+        self.assertEqual(child.exitcode, 0)
 
     def test_a_child_cannot_use_or_end_its_parents_transaction(self):
         def in_child():

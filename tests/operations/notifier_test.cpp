@@ -147,6 +147,13 @@ TEST_F(Notifying, AFeedWakesForEachOfItsCommitsAndForNoOther) {
   }
 }
 
+TEST_F(Notifying, AWaitForTheFeedFailsForAPointOfAnotherHistory) {
+  const Point start = enable_feed(db(), {"main"});
+  std::ignore = notifier_->expect_feed({start.epoch, start.number + 100});
+  const std::optional<Event> event = notifier_->next();
+  EXPECT_TRUE(event && event->failure);
+}
+
 TEST_F(Notifying, StaysWithTheParentOfAFork) {
   const uint64_t wait = notifier_->expect_commit(position());
   Child child([&] {

@@ -270,7 +270,7 @@ TEST_F(Onlooker, ItsFeedWakesForAWriterThatCameAndWentBetweenTwoLooks) {
   const Point start = enable(writer());
   Database reader = onlooker();
   Pager& pager = Database::State::engine_behind(reader).pager();
-  const std::unique_ptr<ops::Watch> watch = ops::watch_feed(pager, start.number);
+  const std::unique_ptr<ops::Watch> watch = ops::watch_feed(pager, start);
   EXPECT_FALSE(watch->catch_up());
   put_rows(writer(), "t", {{"new", "row"}});
   pager.log().catch_up();

@@ -441,6 +441,7 @@ TEST_F(Nodes, AWriterWaitsForTheQuorumAndNeverFallsBack) {
   Database impatient = Database::open(a_path_, node_options(20ms));
   EXPECT_THAT([&] { put(impatient, "in doubt"); }, FailsWith(Errc::outcome_unknown, "cluster"));
   EXPECT_FALSE(a().rows().contains("in doubt"));
+  a().confirm_all();  // or that timeout would stop the flood, and not its length
   const auto flood = [&] {
     for (uint64_t row = 0; row < 1000; ++row) put_deferred(impatient, key_of(row), patterned(900, row));
   };
@@ -662,6 +663,16 @@ TEST_F(Nodes, NothingVouchesForAReadOnAPrimaryThatMayHaveBeenReplaced) {
   };
   caught([&] { db.update_many(2, second_writes, tickets); }, Errc::busy, Errc::outcome_unknown);
   for (const Ticket ticket : tickets) EXPECT_FALSE(db.poll(ticket));
+  a().confirm_all();
+}
+
+TEST_F(Nodes, OnceAWaitForTheMajorityHasTimedOutNoMoreCommitsArePutInDoubt) {
+  start_quorum();
+  Database db = Database::open(a_path_, node_options(100ms));
+  const Ticket ticket = a().put_deferred("in doubt", "1");
+  a().sync();
+  EXPECT_THAT([&] { db.wait(ticket); }, FailsWith(Errc::outcome_unknown));
+  EXPECT_THAT([&] { put_deferred(db, "later", "1"); }, FailsWith(Errc::busy));
   a().confirm_all();
 }
 

@@ -31,6 +31,10 @@ class Connection {
   }
 
   commit(start, ...parameters) {
+    return this.inOwnThread(start, ...parameters);
+  }
+
+  inOwnThread(start, ...parameters) {
     return this.#track(() => this.#begin({}, start, parameters));
   }
 
@@ -69,12 +73,16 @@ class Connection {
     return (this.#closing ??= this.#close());
   }
 
-  // The native half calls these two.
+  // The native half calls these three.
   settle(number, error, position, certain) {
+    this.settleWith(number, error, { position, certain });
+  }
+
+  settleWith(number, error, result) {
     const call = this.#calls.get(number);
     this.#calls.delete(number);
     if (this.#calls.size === 0) native.keepAlive(this.handle, false);
-    if (error === undefined) call.resolve({ position, certain });
+    if (error === undefined) call.resolve(result);
     else call.reject(error);
   }
 

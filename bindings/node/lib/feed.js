@@ -5,7 +5,7 @@ const { setImmediate } = require('node:timers/promises');
 const { failure, native } = require('./connection');
 
 async function* follow(connection, after, signal) {
-  const feed = await connection.inBackground(native.openFeed, after.epoch, after.number);
+  const feed = await connection.inOwnThread(native.openFeed, after.epoch, after.number);
   let { epoch, number } = after;
   let walks = 0; // only the newest has the feed's place
 

@@ -83,13 +83,13 @@ class Database {
   }
 
   table(name) {
-    return this.#connection.inBackground(native.table, name);
+    return this.#connection.inOwnThread(native.table, name);
   }
 
   async records(name, definition) {
     const connection = this.#connection;
     if (definition !== undefined)
-      return new Records(connection, await connection.inBackground(native.defineRecords, name, definition));
+      return new Records(connection, await connection.inOwnThread(native.defineRecords, name, definition));
     const view = this.#view(native.snapshot);
     return runNow(() => new Records(connection, view.call(native.openRecords, name)), undefined, view);
   }

@@ -56,7 +56,9 @@ class LevelIterator extends AbstractIterator {
   _seek(target) {
     const from = this.#options.reverse ? [undefined, keyAfter(target)] : [target, undefined];
     this.#rows.return();
-    this.#start(intersect(boundsOf(this.#options), from));
+    const bounds = boundsOf(this.#options);
+    const [begin, end] = intersect(bounds, [target, keyAfter(target)]);
+    this.#start(Buffer.compare(begin, end) < 0 ? intersect(bounds, from) : [target, target]);
   }
 
   async _close() {

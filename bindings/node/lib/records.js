@@ -85,7 +85,7 @@ class Records {
   }
 
   sweep() {
-    return this.#connection.inBackground(native.sweepRecords, this.#number);
+    return this.#connection.inOwnThread(native.sweepRecords, this.#number);
   }
 
   dropIndex(transaction, index) {
