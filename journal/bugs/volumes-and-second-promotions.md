@@ -10,6 +10,8 @@ Testers, which are models, found these ways round [the first fixes](hosts-answer
 | A refused SQLite or LMDB open left an empty file, and the relay then ended at every start | The relay took it for a database | An empty file is none, and the first copy replaces it | the second above |
 
 **Cost.** Deleting a host's whole tree cannot be told from losing it. So a new database at that path is refused until the mark, which the message names, is deleted too.
+That at once stopped two of our own tools, which run a whole cluster on one machine, delete it and start again. So the marks in `/var/tmp` are cleared if they name two or more hosts, and every one has vanished (`PathsAreFreeAgain…`).
+That guesses wrongly if some of a cluster's hosts share a machine with no `/var/lib/wharf`, and lose their volumes together.
 
 | found next | cause | fix | test |
 |---|---|---|---|

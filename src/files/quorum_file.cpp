@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <set>
 
 namespace wharf {
 
@@ -13,6 +14,7 @@ namespace {
 
 constexpr const char* of_quorum = "quorum";
 constexpr const char* of_any_host = "host";
+constexpr const char* last_resort = "/var/tmp/";  // where a mark also holds its database's path
 
 // The places for a mark outside the database's folder. The first goes by the folder's own name, so that it holds however the
 // directory around that is mounted or moved. The others are the machine's, and so outlast the database's whole volume.
@@ -22,7 +24,7 @@ std::vector<Path> outer_places(const Path& main, const char* kind = of_quorum) {
   const std::filesystem::path folder = whole.parent_path();
   const auto name_for = [&](const std::string& way) { return concat(".wharf-", kind, "-", checksum(way)); };
   return {(folder.parent_path() / name_for(folder.filename() / whole.filename())).string(),
-          "/var/lib/wharf/" + name_for(whole), "/var/tmp/" + name_for(whole)};
+          "/var/lib/wharf/" + name_for(whole), last_resort + name_for(whole)};
 }
 
 // In a directory such as /tmp, a stranger could otherwise shut a database's users out.
@@ -52,6 +54,7 @@ void write_id(const Path& path, const Path& partial, const Path& main, const Fil
       file != nullptr ? File::create_like(partial, *file) : File::open(partial, Access::create);
   if (!made) fail(Errc::io, partial, "cannot be created; move away whatever has that name");
   made->write(0, bytes_of(database_id));
+  if (path.text().starts_with(last_resort)) made->write(sizeof database_id, main.text());
   made->sync();
   platform::rename_file(partial, path);
   made->sync_directory(path);
@@ -67,6 +70,40 @@ bool is_claimed_by_relay(const Path& main) {
   const Path directory = relay_directory_of(main);
   return platform::size_of(concat(directory, "/", host_file_name)) &&
          !platform::may_be_a_strangers(directory);
+}
+
+bool has_vanished(const Path& main) {
+  const auto is_there = [](const Path& path) { return platform::size_of(path).value_or(0) != 0; };
+  return !is_there(main) && !is_there(quorum_file_path(main)) && !is_claimed_by_relay(main) &&
+         !is_there(outer_places(main).front()) && !is_there(outer_places(main, of_any_host).front());
+}
+
+// The places of this user's hosts of that database.
+std::set<std::string> hosts_marked_beside(const Path& mark, uint64_t database_id) {
+  constexpr size_t mark_bytes_max = 8192;
+  const std::string start = pack(database_id) + "/";
+  std::set<std::string> hosts;
+  for (const Path& path : platform::neighbours_of(mark)) {
+    if (!path.name().starts_with(".wharf-")) continue;
+    const std::optional<File> file = File::open_found(path, Access::read);
+    if (!file || file->status().owner != platform::own_user()) continue;
+    std::string bytes(mark_bytes_max, '\0');
+    bytes.resize(file->read(0, bytes));
+    if (bytes.starts_with(start)) hosts.insert(bytes.substr(sizeof database_id));
+  }
+  return hosts;
+}
+
+// A trial runs several hosts on one machine. Once all their trees are gone, it was deleted, and no volume was lost.
+void forget_deleted_cluster(const Path& main) {
+  for (const char* kind : {of_quorum, of_any_host}) {
+    const std::vector<Path> places = outer_places(main, kind);
+    const std::optional<uint64_t> id = places.empty() ? std::nullopt : read_id(places.back(), main, nullptr);
+    if (!id) continue;
+    const std::set<std::string> hosts = hosts_marked_beside(places.back(), *id);
+    if (hosts.size() < 2 || !std::ranges::all_of(hosts, has_vanished)) continue;
+    for (const std::string& host : hosts) remove_outer_marks(host, nullptr);
+  }
 }
 
 std::string way_out(const Path& main) {
@@ -93,6 +130,7 @@ Path relay_directory_of(const Path& main) {
 
 void check_may_create(const Path& main) {
   if (platform::size_of(main).value_or(0) != 0) return;
+  forget_deleted_cluster(main);
   if (read_quorum_file(main, nullptr))
     fail_in_quorums_place(Errc::not_found, main, "has no database until its relay has copied that");
   const auto has_mark = [&](const Path& place) { return read_id(place, main, nullptr).has_value(); };

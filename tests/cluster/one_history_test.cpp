@@ -357,5 +357,23 @@ TEST_F(OneHistory, ADatabaseIsFoundThroughALinkAndNoneThroughOneThatDangles) {
   EXPECT_FALSE(has_database_at(directory_.file("no-folder/yard.db")));
 }
 
+TEST_F(OneHistory, PathsAreFreeAgainOnceEveryHostOnTheMachineIsDeleted) {
+  const std::array<fs::path, 2> volumes{directory_.file("one"), directory_.file("two")};
+  for (const fs::path& volume : volumes) {
+    const std::string path = volume / "wharf" / "yard.db";
+    fs::create_directories(volume / "wharf");
+    create_small(path);
+    write_outer_marks(platform::File::open(path, platform::Access::read).value(), getpid(), true);
+  }
+  const auto put_after_emptying = [](const fs::path& volume) {
+    fs::remove_all(volume);
+    fs::create_directories(volume / "wharf");
+    return run({WHARF_COMMAND, "put", volume / "wharf" / "yard.db", "t", "k", "v"}).status;
+  };
+  EXPECT_EQ(put_after_emptying(volumes[0]), 1);
+  EXPECT_EQ(put_after_emptying(volumes[1]), 0);
+  EXPECT_EQ(put_after_emptying(volumes[0]), 0);
+}
+
 }  // namespace
 }  // namespace wharf::cluster::test
