@@ -73,10 +73,14 @@ void Connection::take_events() {
 }
 
 void Connection::commit(uint64_t call, std::function<wharf_status(wharf_ticket*)> order) {
-  writer_.add([this, call, order = std::move(order)] {
+  writer_.add([this, call, order = std::move(order), queued_at = std::chrono::steady_clock::now()] {
     wharf_ticket ticket = 0;
     try {
-      check(order(&ticket));
+      if (queued_at < timed_out_.began_at) throw Failure(WHARF_BUSY, timed_out_.message);
+      const auto began_at = std::chrono::steady_clock::now();
+      const wharf_status status = order(&ticket);
+      if (status == WHARF_BUSY) timed_out_ = {began_at, wharf_error_message()};
+      check(status);
       try {
         begin_wait(call,
                    [&](auto* notifier, auto* wait) { return wharf_expect_durable(notifier, ticket, wait); });

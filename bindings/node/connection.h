@@ -68,6 +68,11 @@ class Connection {
   Loop* loop_ = nullptr;            // null once detached
   std::mutex waits_mutex_;
   std::unordered_map<uint64_t, uint64_t> calls_by_wait_;
+  // The writer's last commit that gave WHARF_BUSY. Those that were queued when it began have waited as long.
+  struct {
+    std::chrono::steady_clock::time_point began_at;
+    std::string message;
+  } timed_out_;
   Writer writer_;
   struct Helper {
     Writer thread;

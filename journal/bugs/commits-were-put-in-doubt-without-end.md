@@ -4,4 +4,6 @@ A tester of 0.6.0, which is a model, found this. Only a commit that had waited f
 
 Now any wait for a majority that times out stops them, until the next confirmation. Test: `Nodes.OnceAWaitForTheMajorityHasTimedOut…`, which fails without the fix.
 
+Node and asyncio order their commits one at a time, so each in a queue then waited for a timeout of its own. Those that were queued through another's whole wait now fail with it. `node.api` and `python.aio` each have a test that fails without that.
+
 Deferred commits for which nobody waits still go on up to 16 MiB.

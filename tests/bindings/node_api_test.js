@@ -412,3 +412,13 @@ testOnDatabase('a wait for another process holds up neither files nor the exit',
   );
   assert.equal(said, 'exits\n');
 });
+
+testOnDatabase('without a majority, queued commits do not time out one by one', async ({ path }) => {
+  await promisify(execFile)(`${process.env.SET_ROLE}`, [path, 'replaced']);
+  const db = await wharf.open(path, { timeout: 500, localReads: true });
+  let runs = 0;
+  const calls = Array.from({ length: 10 }, () => db.update(() => ++runs));
+  await Promise.all(calls.map((call) => assert.rejects(call, { code: 'WHARF_BUSY' })));
+  await db.close();
+  assert.ok(runs < 10, `${runs} runs`);
+});

@@ -78,6 +78,14 @@ class Aio(unittest.IsolatedAsyncioTestCase):
         await self.put(b"later")
         self.assertIsNone(found)
 
+    async def test_without_a_majority_queued_commits_do_not_time_out_one_by_one(self):
+        subprocess.run([os.environ["SET_ROLE"], self.path, "replaced"], check=True)
+        runs: list[wharf.Transaction] = []
+        async with await wharf.aio.open(self.path, timeout=0.5, local_reads=True) as db:
+            told = await asyncio.gather(*(db.update(runs.append) for _ in range(10)), return_exceptions=True)
+        self.assertEqual({type(error) for error in told}, {wharf.BusyError})
+        self.assertLess(len(runs), 10)
+
     async def test_a_failure_after_a_commit_is_ordered_leaves_its_outcome_unknown(self):
         with mock.patch.object(self.db, "_notifier") as notifier:
             notifier.expect_durable.side_effect = wharf.StorageError("cannot start a thread")

@@ -10,6 +10,7 @@ import contextlib
 import contextvars
 import os
 import threading
+import time
 import weakref
 from collections.abc import AsyncGenerator, Callable
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -52,6 +53,7 @@ class Database:
         self._writer = ThreadPoolExecutor(1, "wharf")
         # This starts the thread. If a commit failed to start it, that commit would still run later.
         self._writer.submit(lambda: None)
+        self._timed_out = float("-inf"), ""  # when the last commit that did so began, and its message
         self._waits: dict[int, asyncio.Future[Change]] = {}
         self._commits: dict[asyncio.Future[None], asyncio.Task[Any] | None] = {}
         self._feeds: weakref.WeakSet[wharf.Feed] = weakref.WeakSet()
@@ -99,7 +101,11 @@ class Database:
 
     async def commit(self, txn: wharf.Transaction) -> None:
         """Commit a transaction from `begin`, durably."""
-        await self._commit(lambda _: (None, txn.commit_deferred()))
+        try:
+            await self._commit(lambda _: (None, txn.commit_deferred()))
+        except wharf.BusyError:
+            txn.rollback()
+            raise
 
     async def wait(self, ticket: int) -> None:
         """Wait until a deferred commit of any handle is durable."""
@@ -171,7 +177,8 @@ class Database:
 
         try:
             run = contextvars.copy_context().run
-            job = self._writer.submit(lambda: run(order, is_cancelled))
+            now = time.monotonic()
+            job = self._writer.submit(lambda: self._order_in_time(now, lambda: run(order, is_cancelled)))
             ordered = asyncio.wrap_future(job)
             result, ticket = await ordered
             try:
@@ -186,6 +193,17 @@ class Database:
         finally:
             del self._commits[under_way]
             under_way.set_result(None)
+
+    def _order_in_time(self, queued_at: float, order: Callable[[], tuple[_T, int]]) -> tuple[_T, int]:
+        """A commit that was queued through another's whole timeout has waited long enough."""
+        if queued_at < self._timed_out[0]:
+            raise wharf.BusyError(self._timed_out[1])
+        began_at = time.monotonic()
+        try:
+            return order()
+        except wharf.BusyError as error:
+            self._timed_out = began_at, str(error)
+            raise
 
     def _ask_about_ticket(self, job: Future[tuple[_T, int]]) -> None:
         """A lost ticket that nobody asks about would stop the handle's commits."""
