@@ -311,6 +311,7 @@ bool Packer::lend_spare() {
   const uint64_t had = tools_.writer.status().allocated;
   bool is_lent = false;
   const auto give_up_spare = [&](Piece& piece) {
+    complete_spare(region_, tools_.files);
     const uint32_t length = file_blocks();
     const auto kept =
         static_cast<uint32_t>(std::min<uint64_t>(blocks_to_keep(region_, piece.root()), length));

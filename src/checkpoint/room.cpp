@@ -71,29 +71,34 @@ bool is_announced(const Region& region, Extent blocks) {
   return region.count_live(&Slot::pages, [&](uint64_t announced) { return announced == blocks.pack(); }) != 0;
 }
 
-// A group's share of its map is less than a block.
+// A group's share of its map is less than a block. However much is `lent`, a tight piece of one group still has room.
 uint64_t blocks_needed(const Grid& grid, uint32_t full_images, uint64_t end, uint32_t groups,
-                       PageId page_limit) {
+                       PageId page_limit, uint64_t lent = 0) {
   const uint64_t image = std::min(page_limit, grid.group_pages);
   const uint32_t tight = tight_groups(grid, groups);
   const uint64_t stored = end + (groups - std::min(groups, full_images)) * (image + 1);
   const uint64_t sheets = sheet_blocks_max(grid, groups_below(grid, page_limit), stored, tight);
-  // Sheets may split one hole that an image needed.
-  return stored + (tight + 1) * image + sheets + paused_writers * std::max(image, sheets);
+  const uint64_t least = 2 * image + sheets;  // sheets may split one hole that an image needed
+  const uint64_t more = (tight - 1) * image + paused_writers * std::max(image, sheets);
+  return stored + least + more - std::min(more, lent);
 }
 
+// Nothing may grow until the reserve is whole again.
+enum class Reserve { less_what_is_lent, whole };
+
 // An image is counted only after the end that covers it, so reading them in this order cannot ask for too little.
-uint64_t blocks_needed(const Region& region) {
+uint64_t blocks_needed(const Region& region, Reserve reserve = Reserve::less_what_is_lent) {
   const RoomState& room = region->checkpoint.room;
   const uint32_t full_images = room.full_images.load();
   const uint64_t end = room.end.load();
   const uint32_t groups = room.groups_wanted.load();
-  return blocks_needed(grid_of(region), full_images, end, groups, room.pages_wanted.load());
+  return blocks_needed(grid_of(region), full_images, end, groups, room.pages_wanted.load(),
+                       reserve == Reserve::whole ? 0 : room.reserve_lent.get());
 }
 
 // The doubt is read after what is wanted, and a compaction does the reverse. Going around it may waste an image's room.
-uint64_t blocks_to_allocate(const Region& region) {
-  const uint64_t needed = blocks_needed(region);
+uint64_t blocks_to_allocate(const Region& region, Reserve reserve = Reserve::less_what_is_lent) {
+  const uint64_t needed = blocks_needed(region, reserve);
   const Extent doubt = doubtful_blocks(region);
   if (doubt.count == 0 || needed <= doubt.first) return needed;
   if (is_truncate(doubt)) fail(Errc::busy, region.path(), "cannot grow while a compaction shortens it");
@@ -168,7 +173,7 @@ void allocate_needed(const Region& region, const FileSet& files) {
   RoomState& room = region->checkpoint.room;
   settle_doubt(region, files);
   cover(room, [&] {
-    const uint64_t needed = blocks_to_allocate(region);
+    const uint64_t needed = blocks_to_allocate(region, Reserve::whole);
     const bool has_grown = needed > room.blocks_at_start.get();
     if (has_grown && needed > room.blocks_allocated.load() && !is_disk_tight(region))
       region.errors().attempt("checkpoint.grow_file", [&] { grow_ahead(region, files); });
@@ -292,6 +297,13 @@ bool has_spare(const Region& region, const FileSet& files) {
   const bool is_lent = region->checkpoint.room.spare_is_lent.get() != 0;
   return spare_range(region, files).offset <
          (is_lent ? std::min(status.size, status.allocated) : status.size);
+}
+
+// The free blocks that tight pieces have left below the end make up for it.
+void complete_spare(const Region& region, const FileSet& files) {
+  const uint64_t bytes = files.main().status().allocated + files.side().log().status().allocated;
+  const uint64_t wanted = blocks_needed(region, Reserve::whole) + grid_of(region).blocks_for(spare_bytes(region));
+  region->checkpoint.room.reserve_lent.set(wanted - std::min(wanted, bytes / region.page_bytes()));
 }
 
 // A commit may have gone by the words as they were. After the fence it is either in the page count, or starts
@@ -418,7 +430,7 @@ bool should_grow_ahead(const Region& region) {
 void grow_ahead(const Region& region, const FileSet& files) {
   region->checkpoint.room.growth_wanted.set(0);
   if (doubtful_blocks(region).count != 0) return;
-  const uint64_t needed = blocks_needed(region);
+  const uint64_t needed = blocks_needed(region, Reserve::whole);
   allocate_to(region, files, needed + growth_step(region, needed));
 }
 

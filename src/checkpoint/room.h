@@ -65,6 +65,8 @@ void allocate_spare(const platform::File& file, platform::ByteRange range);  // 
 // For a first opener that has removed a crashed session's log, whose space may have been all the room for the next one.
 void restore_spare(const Region& region, const FileSet& files);
 bool has_spare(const Region& region, const FileSet& files);  // perhaps
+// For one who is about to lend the spare. If the reserve has moved up into it, the end of the reserve counts as spare.
+void complete_spare(const Region& region, const FileSet& files);
 
 // Whether the main file or the log has any page in that page's group.
 using HasGroupOf = std::function<bool(PageId)>;

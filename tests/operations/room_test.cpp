@@ -517,6 +517,21 @@ TEST_F(SmallDiskThatIsFull, TakesAnEraseFromEachSessionThoughItFillsAgainBetween
   on_full_disk(body, 0);
 }
 
+TEST_F(SmallDisk, ThatIsFullTakesOverwritesFromSessionAfterSession) {
+  on_disk("size=24m", [&] {
+    {
+      Database database = open();
+      compact(database, {.pace = full_speed});
+    }
+    fill_disk();
+    for (uint64_t session = 0, turn = 0; session < 200; ++session) {
+      Database database = open();
+      for (uint64_t commit = 0; commit <= session % 7; ++commit) overwrite(database, turn++);
+      database.close();
+    }
+  });
+}
+
 TEST_F(SmallDisk, ThatIsFullIsCompactedAfterALargePutWasRefused) {
   on_disk("size=12m", [&] {
     Database database = open();
