@@ -122,7 +122,7 @@ auto run_update(DatabaseObject& self, PyObject* body, const auto& update) {
   bool body_raised = false;
   const auto attempt = [&](Transaction& transaction) {
     with_gil([&] {
-      body_raised = true;
+      if (std::exchange(body_raised, true)) PyErr_Clear();  // its snapshot had expired
       result = run_body(body, transaction);
       body_raised = false;
     });

@@ -124,7 +124,7 @@ TEST_F(Files, AWriterThatNeverPausesHasNoCommitConfirmedOnceTheLogIsDeleted) {
     database.update([&](Transaction& change) { change.put(table, "k", key_of(++round)); });
   };
   while (round < 300) commit();
-  fs::remove(path_ + "-commits");
+  delete_log(path_);
   EXPECT_TRUE(caught(commit, Errc::outcome_unknown, Errc::incompatible));
   EXPECT_THAT(commit, FailsWith(Errc::incompatible, "deleted"));
 }

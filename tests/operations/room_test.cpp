@@ -532,6 +532,28 @@ TEST_F(SmallDisk, ThatIsFullTakesOverwritesFromSessionAfterSession) {
   });
 }
 
+TEST_F(SmallDisk, ThatIsFullRunsAnUpdateAgainWhoseSnapshotHasExpired) {
+  on_disk("size=12m", [&] {
+    Database database = open();
+    const Table table = database.table("t");
+    insert_until_full(database, 100);
+    fill_disk();
+    int runs = 0;
+    database.update([&](Transaction& txn) {
+      const auto overtake = [&] {
+        Database other = open();
+        put_rows(other, "t", {{key_of(5000), patterned(100, 1)}});
+        other.checkpoint();
+      };
+      if (runs++ == 0) {
+        EXPECT_TRUE(Child(overtake).succeeds());
+      }
+      txn.put(table, key_of(0), std::string(txn.get(table, key_of(5000)).value()));
+    });
+    EXPECT_EQ(contents_of(database.snapshot())["t"][key_of(0)], patterned(100, 1));
+  });
+}
+
 TEST_F(SmallDisk, ThatIsFullIsCompactedAfterALargePutWasRefused) {
   on_disk("size=12m", [&] {
     Database database = open();
