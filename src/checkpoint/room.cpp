@@ -194,6 +194,13 @@ void fill_holes(const Region& region, const platform::File& file) {
   }
 }
 
+std::set<uint32_t> new_groups(const Grid& grid, std::span<const PageId> created, const HasGroupOf& has_group_of) {
+  std::set<uint32_t> groups;
+  for (const PageId page : created) groups.insert(grid.group_of(page));
+  std::erase_if(groups, [&](uint32_t group) { return has_group_of(grid.first_page(group)); });
+  return groups;
+}
+
 // Up to an image's worth more is for the file system's own records, and for the page or two that an erase can add.
 uint64_t spare_bytes_for(uint32_t page_bytes, uint32_t segment_bytes, PageId pages) {
   const Grid grid(page_bytes, segment_bytes);
@@ -400,9 +407,7 @@ void make_room_for_pages(const Region& region, const FileSet& files, std::span<c
   const PageId last = std::ranges::max(created);
   if (is_covered(region, last)) return;
 
-  std::set<uint32_t> groups;
-  for (const PageId page : created) groups.insert(grid.group_of(page));
-  std::erase_if(groups, [&](uint32_t group) { return has_group_of(grid.first_page(group)); });
+  const std::set<uint32_t> groups = new_groups(grid, created, has_group_of);
   const PageId covered = pages_covered(room);
   const bool has_room_in_group = covered >= grid.group_pages;
   if (groups.empty() && (last < covered || (is_short(room) && has_room_in_group)))
@@ -416,6 +421,24 @@ void make_room_for_pages(const Region& region, const FileSet& files, std::span<c
     after = std::min<uint64_t>(before + groups.size(), groups_below(grid, room.pages_wanted.load()));
   } while (!room.groups_wanted.compare_exchange(before, after));
   allocate_needed(region, files);
+}
+
+bool try_take_from_reserve(const Region& region, std::span<const PageId> created, const HasGroupOf& has_group_of) {
+  const Grid grid = grid_of(region);
+  RoomState& room = region->checkpoint.room;
+  const PageId limit = std::max(pages_covered(room), std::ranges::max(created) + 1);
+  const uint32_t before = room.groups_covered.load();
+  const uint32_t after =
+      std::min<uint64_t>(before + new_groups(grid, created, has_group_of).size(), groups_below(grid, limit));
+  const uint32_t full_images = room.full_images.load();
+  const uint64_t needed = blocks_needed(grid, full_images, room.end.load(), after, limit, UINT64_MAX);
+  if (needed > room.blocks_allocated.load() || doubtful_blocks(region).count != 0 ||
+      !room.groups_covered.compare_exchange(before, std::max(before, after)))
+    return false;
+  room.groups_wanted.raise(after);
+  room.pages_wanted.raise(limit);
+  room.pages_covered.raise(limit);
+  return reached("room.taken_for_an_erase"), true;
 }
 
 void make_room_for_blocks(const Region& region, const FileSet& files, uint32_t end, bool tight) {

@@ -554,6 +554,20 @@ TEST_F(SmallDisk, ThatIsFullRunsAnUpdateAgainWhoseSnapshotHasExpired) {
   });
 }
 
+TEST_F(SmallDisk, WithNoFreePageTakesTheEraseOfALongRange) {
+  on_disk("size=12m", [&] {
+    Database database = open();
+    for (const uint64_t rows_each : {100, 1}) insert_until_full(database, rows_each);
+    fill_disk();
+    const auto fill_last_pages = [&] {
+      for (uint64_t row = row_count;; ++row) put_rows(database, "t", {{key_of(row), patterned(100, row)}});
+    };
+    EXPECT_THAT(fill_last_pages, FailsWith(Errc::no_space));
+    database.update([](Transaction& txn) { txn.erase(txn.create_table("t"), Range{key_of(0), key_of(9000)}); });
+    EXPECT_EQ(contents_of(database.snapshot())["t"].begin()->first, key_of(9000));
+  });
+}
+
 TEST_F(SmallDisk, ThatIsFullIsCompactedAfterALargePutWasRefused) {
   on_disk("size=12m", [&] {
     Database database = open();
