@@ -7,6 +7,8 @@ Two reasons stand as they were: those of [a whole folder from before the quorum]
 
 ## A deleted log
 
+Release 0.7 [gave the log a second name](bugs/deleted-log-needs-a-running-process.md) after all.
+
 No process need run between the `unlink` and the crash, and the kernel then frees the file. So the commits survive only if they had another name beforehand.
 [A hard link was tried](bugs/deleted-log-loses-idle-commits.md). Half of what spoke against it was release 0.2.0, which can no longer open these files. The other half leaves no good choice of name:
 
