@@ -18,7 +18,8 @@ bool is_linked(const platform::FileStatus& log, const Path& main) {
 }  // namespace
 
 void link_log(const File& log, const Path& main) {
-  if (is_linked(log.status(), main)) return;
+  // A network or FUSE file system may count links wrongly.
+  if (is_linked(log.status(), main) || log.file_system() == platform::FileSystemKind::network) return;
   log.errors().attempt("upkeep.files", [&] {
     const std::optional<File> found = File::open_found(link_path(main), platform::Access::read);
     if (found && (kind_of_log(*found, std::nullopt) != LogKind::unmarked || is_spent(*found, std::nullopt)))

@@ -172,4 +172,14 @@ uint64_t WriteSet::row_count() const {
   return count;
 }
 
+bool WriteSet::only_erases() const {
+  for (const auto& [id, table] : tables()) {
+    if (table.created || table.loaded.root != 0) return false;
+    for (const auto& [key, write] : table.rows) {
+      if (write.kind == Write::Kind::put || write.kind == Write::Kind::add) return false;
+    }
+  }
+  return true;
+}
+
 }  // namespace wharf::txn

@@ -101,6 +101,7 @@ class WriteSet {
   const Totals& totals() const { return totals_; }
   Loans& loans() { return loans_; }
   uint64_t row_count() const;  // an erased range, a load, or a table created or dropped counts as one
+  bool only_erases() const;
   uint64_t version() const { return version_; }  // changes with every write and rollback
 
   bool has_rolled_back_since(uint64_t version) const { return rolled_back_at_ > version; }

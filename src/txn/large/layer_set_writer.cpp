@@ -1,7 +1,6 @@
 #include "txn/large/layer_set_writer.h"
 
 #include "base/hooks.h"
-#include "base/scope_exit.h"
 #include "tree/builder.h"
 #include "tree/catalog.h"
 #include "tree/lookahead.h"
@@ -27,16 +26,6 @@ bool is_merged(const TableWrites& table) {
 // What the table's layer erases first. The two kinds of range may overlap, so the hint gives way.
 const TableWrites::Ranges& ranges_of(const TableWrites& table) {
   return table.erased.empty() && !table.created ? table.replaced : table.erased;
-}
-
-bool only_erases(const WriteSet& writes) {
-  for (const auto& [id, table] : writes.tables()) {
-    if (table.created || table.loaded.root != 0) return false;
-    for (const auto& [key, write] : table.rows) {
-      if (write.kind == Write::Kind::put || write.kind == Write::Kind::add) return false;
-    }
-  }
-  return true;
 }
 
 // Tells of rising keys whether the layer has them in a replaced range.
@@ -209,11 +198,9 @@ bool LayerSetWriter::is_small(const Plan& plan) const {
 }
 
 void LayerSetWriter::build_small_trees() {
-  Committer& committer = workspace_.lane().committer();
-  committer.let_use_reserve(only_erases(workspace_.writes()));
-  const ScopeExit restore([&]() noexcept { committer.let_use_reserve(false); });
   size_t next = built_;
   chunker_.commit(workspace_.lane(), [&](Chunk& pages) {
+    if (workspace_.writes().only_erases()) workspace_.lane().committer().let_use_reserve();
     tree::CommitSink sink(pages);
     next = built_;
     do {
