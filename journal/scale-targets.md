@@ -85,3 +85,14 @@ By arithmetic 4,000 of either kind need all the cores, and so starve the one tha
 
 Those gains are near the noise. On commit f44051864, 4,000 workers then [held 25,000/s in three runs of 10 s](../docs/performance.md#saturated-and-crowded), with a p99 of 108, 7.9 and 16 ms.
 Those had no faults and a quieter host than the run that collapsed, so **they do not show that the naps are the cure.**
+
+## The side files' growth, explained
+
+The growth in the hour's run comes from [the window](narrow-window.md), and not from the held snapshot. One writer made 400,000 small commits on 0.6.0, with segments and `checkpoint_bytes` at a sixteenth of their defaults.
+
+| the log in MiB, after each 40,000 commits | | | | | | | | | | |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| beside a held snapshot | 46 | 71 | 96 | 120 | 152 | 176 | 207 | 210 | 211 | 211 |
+| with none | 44 | 68 | 96 | 123 | 148 | 181 | 204 | 216 | 216 | 216 |
+
+It levels off once the window has its full width, and `log_bytes_max` bounds it in any case. The hour's run was not repeated.

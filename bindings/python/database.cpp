@@ -121,11 +121,12 @@ auto run_update(DatabaseObject& self, PyObject* body, const auto& update) {
   Ref result;
   bool body_raised = false;
   const auto attempt = [&](Transaction& transaction) {
-    with_gil([&] {
-      if (std::exchange(body_raised, true)) PyErr_Clear();  // its snapshot had expired
+    const auto run = [&] {
+      body_raised = true;
       result = run_body(body, transaction);
       body_raised = false;
-    });
+    };
+    with_gil(run, body_raised);  // a body that raised runs again only if its snapshot had expired
   };
   try {
     const auto outcome = waiting(self, [&](Database& database) { return update(database, attempt); });

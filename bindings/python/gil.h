@@ -66,12 +66,13 @@ auto without_gil(const auto& call, const std::atomic<bool>* closed = nullptr) {
 }
 
 // For the engine's callbacks, inside without_gil.
-void with_gil(const auto& call) {
+void with_gil(const auto& call, bool forgets_raised = false) {
   Released& released = Released::current();
   std::exception_ptr thrown;
   released.take_gil();
   try {
     const ExitGuard guard;
+    if (forgets_raised) PyErr_Clear();
     check_raised();
     call();
   } catch (...) {

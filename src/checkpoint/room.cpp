@@ -194,7 +194,8 @@ void fill_holes(const Region& region, const platform::File& file) {
   }
 }
 
-std::set<uint32_t> new_groups(const Grid& grid, std::span<const PageId> created, const HasGroupOf& has_group_of) {
+std::set<uint32_t> new_groups(const Grid& grid, std::span<const PageId> created,
+                              const HasGroupOf& has_group_of) {
   std::set<uint32_t> groups;
   for (const PageId page : created) groups.insert(grid.group_of(page));
   std::erase_if(groups, [&](uint32_t group) { return has_group_of(grid.first_page(group)); });
@@ -309,7 +310,8 @@ bool has_spare(const Region& region, const FileSet& files) {
 // The free blocks that tight pieces have left below the end make up for it.
 void complete_spare(const Region& region, const FileSet& files) {
   const uint64_t bytes = files.main().status().allocated + files.side().log().status().allocated;
-  const uint64_t wanted = blocks_needed(region, Reserve::whole) + grid_of(region).blocks_for(spare_bytes(region));
+  const uint64_t wanted =
+      blocks_needed(region, Reserve::whole) + grid_of(region).blocks_for(spare_bytes(region));
   region->checkpoint.room.reserve_lent.set(wanted - std::min(wanted, bytes / region.page_bytes()));
 }
 
@@ -423,7 +425,8 @@ void make_room_for_pages(const Region& region, const FileSet& files, std::span<c
   allocate_needed(region, files);
 }
 
-bool try_take_from_reserve(const Region& region, std::span<const PageId> created, const HasGroupOf& has_group_of) {
+bool try_take_from_reserve(const Region& region, std::span<const PageId> created,
+                           const HasGroupOf& has_group_of) {
   const Grid grid = grid_of(region);
   RoomState& room = region->checkpoint.room;
   const PageId limit = std::max(pages_covered(room), std::ranges::max(created) + 1);

@@ -55,7 +55,9 @@ bool is_start_of(const File& part, const File& whole) {
 }
 
 void empty_log(const File& log, const platform::Path& main) {
-  if (const platform::FileStatus status = log.status(); status.links != own_names_of(log, main) || status.size == 0) return;
+  if (const platform::FileStatus status = log.status();
+      status.links != own_names_of(log, main) || status.size == 0)
+    return;
   reached("close.empties_side_file");
   log.truncate(0);
   log.sync();
@@ -70,7 +72,8 @@ bool remove_if_spent(const File& found, const File& main, const FileHeader& head
     platform::sleep_for(patience.nap(remover_nap));
     if (!patience.passed()) continue;
     reached("open.passes_remover");
-    if (is_ours_and_spent()) empty_log(found, main.path());  // a later mark may no longer show that it is spent
+    if (is_ours_and_spent())
+      empty_log(found, main.path());  // a later mark may no longer show that it is spent
     return false;
   }
   if (is_held_for_another_main(found, main) || !is_ours_and_spent()) return true;
@@ -125,8 +128,9 @@ void remove_blank_logs(const File& main, uint32_t own_suffix) {
 
 File open_named_log(const File& main, const FileHeader& header, Access access) {
   const platform::Path path = log_path(main.path(), header.in_use.log_suffix);
-  std::optional<File> log =
-      header.needs_log() ? File::open(find_log(main.path(), header.in_use.log_suffix), access) : File::open_found(path, Access::read);
+  std::optional<File> log = header.needs_log()
+                                ? File::open(find_log(main.path(), header.in_use.log_suffix), access)
+                                : File::open_found(path, Access::read);
   const bool is_forged = log && may_be_forged(*log, main, header.in_use.log_owner);
   if (!log || (!header.needs_log() && (is_forged || kind_of_log(*log, header) != LogKind::spent)))
     log = File::anonymous(path);
@@ -139,7 +143,8 @@ File open_named_log(const File& main, const FileHeader& header, Access access) {
   if (log->label() != main.provenance().birthmark) refuse_more_private_log(*log, main);  // see pass_rights_on
   if (access == Access::read || log->path() == path) return std::move(*log);
   if (!try_restore_log(main.path(), header.in_use.log_suffix)) {
-    fail(Errc::read_only, path, "was deleted, and this user cannot put it back; rename ", log->path().name(), " to it");
+    fail(Errc::read_only, path, "was deleted, and this user cannot put it back; rename ", log->path().name(),
+         " to it");
   }
   return open_named_log(main, header, access);
 }

@@ -159,7 +159,9 @@ TEST_P(SideFile, DeletedOrReplacedWhileInUseItCostsNoCommit) {
       const Database database = open(path_);
       add(database);
       fs::copy_file(side_, file("copy"), fs::copy_options::overwrite_existing);
-      replace ? fs::rename(file("copy"), side_) : GetParam() == "commits" ? delete_log(path_) : void(fs::remove(side_));
+      replace                   ? fs::rename(file("copy"), side_)
+      : GetParam() == "commits" ? delete_log(path_)
+                                : void(fs::remove(side_));
       if (GetParam() == "commits") {
         expect_refused(path_, Errc::incompatible, "deleted or replaced");
         EXPECT_THAT([&] { put_rows(database, "late", {}); }, FailsWith(Errc::incompatible, "deleted"));

@@ -550,7 +550,8 @@ TEST_F(SmallDisk, ThatIsFullRunsAnUpdateAgainWhoseSnapshotHasExpired) {
       }
       txn.put(table, key_of(0), std::string(txn.get(table, key_of(5000)).value()));
     });
-    EXPECT_EQ(contents_of(database.snapshot())["t"][key_of(0)], patterned(100, 1));
+    database.close();
+    EXPECT_EQ(contents_of(path_, options_)["t"][key_of(0)], patterned(100, 1));
   });
 }
 
@@ -563,8 +564,11 @@ TEST_F(SmallDisk, WithNoFreePageTakesTheEraseOfALongRange) {
       for (uint64_t row = row_count;; ++row) put_rows(database, "t", {{key_of(row), patterned(100, row)}});
     };
     EXPECT_THAT(fill_last_pages, FailsWith(Errc::no_space));
-    database.update([](Transaction& txn) { txn.erase(txn.create_table("t"), Range{key_of(0), key_of(9000)}); });
-    EXPECT_EQ(contents_of(database.snapshot())["t"].begin()->first, key_of(9000));
+    database.update([](Transaction& txn) {
+      txn.erase(txn.create_table("t"), Range{key_of(0), key_of(9000)});
+    });
+    database.close();
+    EXPECT_EQ(contents_of(path_, options_)["t"].begin()->first, key_of(9000));
   });
 }
 

@@ -364,7 +364,8 @@ bool may_be_unmapped(uint32_t owner, int directory) {
 }
 
 void File::copy_certain_rights(const File& model, uint32_t names) const {
-  take_rights(certain_rights_of(model.checked_descriptor()), checked_descriptor(), 0, Chown::if_root_must, names);
+  take_rights(certain_rights_of(model.checked_descriptor()), checked_descriptor(), 0, Chown::if_root_must,
+              names);
 }
 
 bool File::has_other_readers_than(const File& model) const {

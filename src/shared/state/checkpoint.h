@@ -19,7 +19,7 @@ struct RoomState {
   Counter blocks_at_start;  // what the file had and needed when the session began
   Counter growth_wanted;
   Counter spare_is_lent;
-  Counter reserve_lent;  // the blocks that went with a spare that was too small
+  Counter reserve_lent;    // the blocks that went with a spare that was too small
   Counter growth_is_slow;  // the sync after the last allocation was
 };
 

@@ -1,0 +1,44 @@
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/stat.h>
+#include <sys/statfs.h>
+#include <sys/sysmacros.h>
+
+#include <filesystem>
+
+#include "base/fail.h"
+#include "platform/file.h"
+#include "platform/linux/proc.h"
+
+namespace wharf::platform {
+namespace {
+
+// False if the system will not say.
+bool is_ext4_with_no_journal(int descriptor) {
+  struct statfs mount {};
+  struct stat status {};
+  if (fstatfs(descriptor, &mount) != 0 || mount.f_type != EXT4_SUPER_MAGIC || fstat(descriptor, &status) != 0)
+    return false;
+  std::error_code hidden;
+  const std::filesystem::path disk = std::filesystem::read_symlink(
+      concat("/sys/dev/block/", major(status.st_dev), ":", minor(status.st_dev)), hidden);
+  return start_of_proc_file(("/sys/fs/ext4" / disk.filename() / "journal_task").c_str())
+      .starts_with("<none>");
+}
+
+}  // namespace
+
+// An inode holds four extents, and takes them back from the block once they fit again. So five lone blocks stay allocated,
+// past where a small file ends. They are no further out, since e2fsck may lengthen the file to the last of them.
+void File::make_block_of_extents() const {
+  constexpr off_t extents = 5, first_offset = 64 << 20, distance = 128 << 10;
+  const int descriptor = checked_descriptor();
+  if (!is_ext4_with_no_journal(descriptor)) return;
+  for (off_t offset = first_offset; offset < first_offset + extents * distance; offset += distance) {
+    if (uninterrupted([&] { return fallocate(descriptor, FALLOC_FL_KEEP_SIZE, offset, 1); }) != 0)
+      return;  // a full disk must still take a log
+  }
+  sync();
+}
+
+}  // namespace wharf::platform
