@@ -3,14 +3,26 @@
 #include <set>
 
 #include "tree/node.h"
+#include "tree/published_sets.h"
 #include "tree/tables.h"
+#include "tree/value_pages.h"
 
 namespace wharf::tree {
 namespace {
 
+constexpr uint32_t roomy_body_bytes = 900;  // with so many, a leaf holds a row with the longest name whole
+
 void add_descendants(PageReader& pages, const Node& node, std::set<PageId>& into) {
+  const bool reads_leaves = pages.body_bytes() < roomy_body_bytes;
+  const auto add_run = [&](Run run) {
+    for (PageId id = run.first; id < run.end(); ++id) into.insert(id);
+  };
+  for (uint32_t index = 0; reads_leaves && node.is_leaf() && index < node.count(); ++index) {
+    if (const Value value = node.value(index); value.paged_bytes != 0)
+      walk_value(pages, value, add_run, [&](PageId id) { into.insert(id); });
+  }
   for (uint32_t index = 0; !node.is_leaf() && index <= node.count(); ++index) {
-    if (into.insert(node.child(index)).second && node.level() > 1)
+    if (into.insert(node.child(index)).second && (node.level() > 1 || reads_leaves))
       add_descendants(pages, read_child(pages, node, index).node, into);
   }
 }
@@ -19,14 +31,25 @@ void add_descendants(PageReader& pages, const Node& node, std::set<PageId>& into
 
 std::vector<PageId> catalogue_pages(PageReader& pages) {
   std::set<PageId> found{root_page};
+  const auto add_tree = [&](PageId root) {
+    if (root == 0) return;
+    found.insert(root);
+    caught([&] { add_descendants(pages, read_node(pages, root).node, found); }, Errc::corrupt, Errc::io);
+  };
   RootRecord root{};
-  caught([&] { root = read_root_record(pages); }, Errc::corrupt, Errc::io);
+  PublishedSets published;
+  const auto read_root_page = [&] {
+    root = read_root_record(pages);
+    published = PublishedSets::read(pages);
+  };
+  caught(read_root_page, Errc::corrupt, Errc::io);
   if (root.has_space_page != 0) found.insert(space_page);
   for (const auto field : catalogue_roots) {
-    if (root.*field == 0 || field == &RootRecord::epochs_root) continue;
-    found.insert(root.*field);
-    caught([&] { add_descendants(pages, read_node(pages, root.*field).node, found); }, Errc::corrupt,
-           Errc::io);
+    if (field != &RootRecord::epochs_root) add_tree(root.*field);
+  }
+  for (const LayerSet& set : published.oldest_first()) {
+    add_tree(set.directory.root);
+    add_tree(set.names_root);
   }
   return {found.begin(), found.end()};
 }

@@ -68,6 +68,19 @@ TEST_F(Limits, PastTheLastSlotOnlyThatCallFails) {
   put("key", "later");
 }
 
+TEST_F(Limits, SnapshotsLeaveASlotForACheckpoint) {
+  options_.geometry.cache_pages = 8;
+  reopen();
+  put("key", "value");
+  Database other = Database::open(path(), options_);
+  std::vector<Snapshot> snapshots;
+  const auto take_all = [&] {
+    for (;;) snapshots.push_back(other.snapshot());
+  };
+  EXPECT_THAT(take_all, FailsWith(Errc::limit_exceeded));
+  db().checkpoint();
+}
+
 size_t slots_in_use(const Pager& pager) {
   return std::ranges::count_if(pager.log().region()->slots,
                                [](const Slot& slot) { return slot.owner.load() != 0; });

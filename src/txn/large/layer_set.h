@@ -17,46 +17,15 @@
 
 #include "pager/pager.h"
 #include "tree/cursor.h"
-#include "tree/root_record.h"
+#include "tree/published_sets.h"
 #include "txn/key_range.h"
 
 namespace wharf::txn {
 
-inline constexpr uint32_t layer_sets_max = 6;  // a further one waits, and helps, until one is drained
-
-struct Hidden {
-  uint64_t id = 0;  // in the catalogue of hidden trees
-  PageId root = 0;  // 0 if there is no such tree
-  uint32_t unused = 0;
-};
-
-struct LayerSet {
-  Hidden directory;
-  PageId names_root = 0;
-  uint32_t table_count = 0;  // of the whole database, with this layer set
-  uint64_t names_id = 0;
-  Incarnation owner = 0;
-};
-
-struct PublishedSets {
-  static constexpr size_t offset = tree::root_record_bytes_max;  // in the root page's body
-
-  static PublishedSets read(PageReader& pages) {
-    return load<PublishedSets>(pages.read(tree::root_page).body() + offset);
-  }
-  void write(PageEditor& pages) {
-    ++changes;
-    store(pages.edit(tree::root_page) + offset, *this);
-  }
-  std::span<const LayerSet> oldest_first() const { return {sets.data(), std::min(count, layer_sets_max)}; }
-  std::vector<LayerSet> newest_first() const { return {oldest_first().rbegin(), oldest_first().rend()}; }
-
-  uint64_t changes = 0;
-  uint32_t count = 0;
-  uint32_t unused = 0;
-  std::array<LayerSet, layer_sets_max> sets;
-};
-static_assert(sizeof(PublishedSets) == 256);
+using tree::Hidden;
+using tree::layer_sets_max;
+using tree::LayerSet;
+using tree::PublishedSets;
 
 // Drops sort first, so a drain frees a name before it gives it out again.
 class DirectoryKey {
