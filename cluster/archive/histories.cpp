@@ -49,11 +49,21 @@ bool parted_after_the_end_of(Catalog& catalog, const Stretch& later, const Stret
   return own != index->commits.end() && own->time >= earlier.end.time;
 }
 
+// Serials and reaches alone do not show it, since archivers that work side by side overtake each other a little.
+bool was_in_use_after(const Catalog& catalog, const Stretch& stretch, const End& other) {
+  constexpr RecordTime overtaking_max = 10'000;
+  const auto is_later_head = [&](const auto& head) {
+    return id_of(head.second.last) == stretch.end.commit && head.second.last.time > other.time;
+  };
+  return (!stretch.path.bases.empty() && stretch.path.bases.back()->name.times.low > other.time) ||
+         std::ranges::any_of(catalog.heads(), is_later_head) ||
+         stretch.end.time > other.time + overtaking_max;
+}
+
 bool takes_place_of(Catalog& catalog, const Stretch& later, const Stretch& earlier) {
   const bool follows_gap = later.first.number > earlier.end.commit.number;
   // An epoch has one line of commits, but a database may have been taken back along it.
-  if (follows_gap && later.first.epoch == earlier.end.tag && later.end.serial > earlier.end.serial &&
-      later.end.time > earlier.end.time)
+  if (follows_gap && later.first.epoch == earlier.end.tag && !was_in_use_after(catalog, earlier, later.end))
     return true;
   if (follows_gap || later.first == earlier.end.point())
     return later.first_serial >= earlier.end.serial && later.end.serial > earlier.end.serial;

@@ -208,9 +208,18 @@ Landmark restore(Store& store, const RestoreRequest& request) {
   check_is_archive(store);
   await_archiver(store, request);
   std::optional<Catalog> catalog(store);
-  const Found found = find_goal(*catalog, request.goal);
+  Found found = find_goal(*catalog, request.goal);
+  const bool wants_latest = request.goal.kind == Goal::Kind::latest;
+  const auto list_again = [&] {
+    catalog.emplace(store);
+    if (wants_latest) found = find_goal(*catalog, request.goal);  // a pruning may have passed the last one
+  };
   for (int listings = 1;;) {
     const Path path = catalog->path_to(found.commit);
+    if (path.bases.empty() && wants_latest && catalog->damage().empty() && ++listings <= listings_max) {
+      list_again();
+      continue;
+    }
     if (path.bases.empty()) fail_unreachable(*catalog, request.goal, found);
     try {
       Attempt(store, request, path).run();
@@ -218,7 +227,7 @@ Landmark restore(Store& store, const RestoreRequest& request) {
       return found.landmark;
     } catch (const FoundDamage& damage) {
       const bool was_pruned = !store.get(path.bases.back()->name.text()) && ++listings <= listings_max;
-      was_pruned ? void(catalog.emplace(store)) : catalog->note_damage(*damage.is_damaged, damage.error);
+      was_pruned ? list_again() : catalog->note_damage(*damage.is_damaged, damage.error);
     }
   }
 }

@@ -8,6 +8,6 @@
 
 **Fix.** `leave` keeps the size if the database has an archive's status. The recovery of a node copies such a log to a file of its own, which takes the log's name, or in a sticky directory the next name. If the copy fails, as on a full disk, it checkpoints as before.
 
-**Test.** `Archive.GetsTheLastCommitsOfAHostThatLeftItsCluster` and `Archive.GetsTheCommitsInALogThatMustTakeNoNewRows`.
+**Test.** `Archive.GetsTheLastCommitsOfAHostThatLeftItsCluster` and `Archive.GetsTheCommitsInALogThatMustTakeNoNewRows`. `Nodes.OpenersThatAreKilledAsTheyCopyAKeptLogLeaveNoCopy` kills the copier. No scenario of the simulator was added for that path.
 
 **Cost.** Such an open copies the whole log once.

@@ -8,6 +8,6 @@
 
 **Fix.** Progress leaves out the socket's queue, and a large upload outlasts an interruption. A status names the endpoint. By reading, half-renewed credentials are tried again, a bad object is fetched twice, and more endpoints give their region.
 
-**Test.** `S3Answers.*`. The slow uploads and the failed pruning were checked only with the tester's scripts, and the second fetch has no test.
+**Test.** `S3Answers.*`. The slow uploads and the failed pruning were checked only with the tester's scripts. The second fetch's test in `ForkedHistories` was written after the fix.
 
 **Cost.** Wrong credentials take about a second to be reported.

@@ -6,7 +6,7 @@
 
 **Cause.** An end counted as replaced by any later part of its epoch, even while its archiver ran. Only a log object could show a history's first own commit. Only the commit from which an archiver went on was dated anew. Any change of the head counted as another's work.
 
-**Fix.** The later part must also have a later serial and time. A base counts if the other history has another tag under its number. The log is cut after a commit that seems to span a later stretch of the archive. A head whose reach denies a commit that the archiver had seen is ignored. Pruning says when it keeps several histories.
+**Fix.** That no longer holds for an end that was in use afterwards. A first fix went by serials, and refused 6 in 100 restores of a single history beside a crowd of archivers. A base counts if the other history has another tag under its number. The log is cut after a commit that seems to span a later stretch of the archive. A head whose reach denies a commit that the archiver had seen is ignored. Pruning says when it keeps several histories.
 
 **Test.** Four tests in `Copies.*`.
 

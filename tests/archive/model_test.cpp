@@ -17,6 +17,11 @@ class MemoryStore final : public Store {
   }
   std::optional<std::string> get(const std::string& name) override {
     if (name.starts_with(BaseName::folder) && before_manifest) std::exchange(before_manifest, {})();
+    if (name.starts_with(BaseName::folder) && reads_to_fail != 0) {
+      --reads_to_fail;
+      ++failed_reads_;
+      return "";
+    }
     return objects.contains(name) ? std::optional(objects.at(name)) : std::nullopt;
   }
   void remove(const std::vector<std::string>& names) override {
@@ -32,6 +37,7 @@ class MemoryStore final : public Store {
 
   std::map<std::string, std::string> objects;
   std::function<void()> before_manifest;
+  int reads_to_fail = 0;  // of manifests
 };
 
 // Stores what archivers would, and knows which databases are still in use.
@@ -157,6 +163,28 @@ TEST(ForkedHistories, ShowNoDamageToAVerificationBesideAPruning) {
     model.store.before_manifest = [&] { prune(model.store, model.clock, false); };
     ASSERT_THAT(verify(model.store, {}).damage(), testing::IsEmpty()) << seed;
   }
+}
+
+TEST(ForkedHistories, AreNotDamagedByOneBadReadNorPrunedBesideMany) {
+  Model model(0);
+  model.take_base(model.in_use[0]);
+  model.store.reads_to_fail = 1;
+  EXPECT_THAT(verify(model.store, {}).damage(), testing::IsEmpty());
+  model.store.reads_to_fail = 2;
+  const size_t objects = model.store.objects.size();
+  EXPECT_TRUE(caught([&] { prune(model.store, model.clock + 10, false); }, Errc::io));
+  EXPECT_EQ(model.store.objects.size(), objects);
+}
+
+TEST(ForkedHistories, AreNotSeenInABaseThatIsAheadOfTheLog) {
+  Model model(0);
+  model.store.objects.clear();
+  Moment last = model.in_use[0];
+  model.write(last);
+  last = {last.number + 5, 1, last.tag, last.time + 1, 0};
+  model.serial = 1;  // which its writer read before it was paused
+  model.take_base(last);
+  EXPECT_EQ(model.latest(), id_of(last));
 }
 
 }  // namespace

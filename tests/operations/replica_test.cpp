@@ -970,6 +970,20 @@ TEST_F(Nodes, ASecondArchiverBeginsOnlyOnceTheFirstOnesOpeningIsDurable) {
   EXPECT_GE(database.stats().durable, opening);
 }
 
+TEST_F(Nodes, OpenersThatAreKilledAsTheyCopyAKeptLogLeaveNoCopy) {
+  const std::string path = dir_.file("c");
+  crash_after(path, node_options(), [&](Database& database) {
+    replica::keep_log_of_lone(pager_of(database), 1 << 20);
+    put_rows(database, "t", first_rows_);
+  });
+  fs::permissions(path, fs::perms::owner_read | fs::perms::owner_write);
+  fs::permissions(path + "-commits", fs::perms::all);
+  for (int kills = 0; kills < 2; ++kills)
+    stop_child_at("open.copied_log", [&] { Database::open(path, node_options()).close(); });
+  EXPECT_EQ(contents_of(path, node_options())["t"], first_rows_);
+  EXPECT_FALSE(fs::exists(path + "-commits-00000001"));
+}
+
 TEST_F(Nodes, AnArchiverBeginsOnlyOnceARelaysOpeningIsDurable) {
   const std::string path = dir_.file("c");
   Database database = Database::open(path, node_options());
