@@ -269,7 +269,7 @@ class Compaction {
     // The tail's future owner. Its empty tree tells it from a bulk load, whose entry has no root.
     tree::HiddenTree hidden;
     commit([&](PageEditor& pages) {
-      hidden = tree::add_hidden(pages, tree::create_tree(pages), pager_.incarnation());
+      hidden = engine_.cleanup().add_hidden(*lane_, pages, tree::create_tree(pages));
     });
     hidden_ = hidden;
   }

@@ -22,9 +22,8 @@ Aside::Aside(Engine& engine, Lane& lane, const Chunker& chunker, uint32_t expect
                      : std::make_shared<ImageQueue>(engine.pager(), engine.spare_buffers())) {
   // The id tells a backup how old the pages that it leaves out can be.
   const uint64_t start = number_of(engine.pager().ordered());
-  chunker_.commit(lane, [&](Chunk& pages) {
-    hidden_id_ = tree::add_hidden(pages, 0, engine.pager().incarnation(), start).id;
-  });
+  chunker_.commit(lane,
+                  [&](Chunk& pages) { hidden_id_ = engine.cleanup().add_hidden(lane, pages, 0, start).id; });
 }
 
 Aside::~Aside() {
@@ -154,8 +153,7 @@ void Aside::give_up() noexcept {
 
 Hidden Aside::finish_as_tree(PageId root) {
   Hidden tree{.root = root};
-  finish(
-      [&](PageEditor& pages) { tree.id = tree::add_hidden(pages, root, engine_.pager().incarnation()).id; });
+  finish([&](PageEditor& pages) { tree.id = engine_.cleanup().add_hidden(*lane_, pages, root).id; });
   return tree;
 }
 

@@ -71,9 +71,10 @@ Deadline moment_to_abandon(const Pager& pager) {
 // Owners are asked about before the snapshot that decides. One that was dead by then publishes nothing
 // later, so its trees are garbage unless they are in one of that snapshot's layer sets.
 std::vector<uint64_t> Cleanup::find_garbage(Lane& lane) {
-  const std::set<uint64_t> given_up = abandoned();
   lane.pin(Start::ordered);
   const std::vector<tree::HiddenTree> trees = tree::list_hidden(lane, tree::Loans::left_out);
+  const std::set<uint64_t> given_up =
+      abandoned();  // after the listing, so that it knows of every id used again
   std::map<Incarnation, bool> done{{tree::HiddenTree::garbage, true}, {pager_.incarnation(), false}};
   for (const tree::HiddenTree& hidden : trees) {
     if (done.contains(hidden.owner)) continue;
@@ -88,7 +89,8 @@ std::vector<uint64_t> Cleanup::find_garbage(Lane& lane) {
   }
   std::vector<uint64_t> garbage;
   for (const tree::HiddenTree& hidden : trees) {
-    if (!done[hidden.owner] && !given_up.contains(hidden.id)) continue;
+    if (!done[hidden.owner] && (hidden.owner != pager_.incarnation() || !given_up.contains(hidden.id)))
+      continue;
     if (in_use.contains(hidden.id)) continue;
     if (hidden.owner != tree::HiddenTree::garbage) reached("txn.found_orphan");
     garbage.push_back(hidden.id);
@@ -255,16 +257,20 @@ void Cleanup::help(Lane& lane, const Deadline& call, platform::Nanos transaction
   next_look_at_.set(done_at + (worked || others_at_work ? busy_look_interval : idle_look_interval));
 }
 
-void Cleanup::forget_earlier_tenures() {
-  const WriteGate::Tenure tenure = WriteGate(pager_.log()).tenure();
-  if (std::exchange(abandoned_in_, tenure) != tenure) abandoned_.clear();
+tree::HiddenTree Cleanup::add_hidden(Lane& lane, PageEditor& pages, PageId root, uint64_t id_min) {
+  tree::HiddenTree hidden = tree::add_hidden(pages, root, pager_.incarnation(), id_min);
+  const std::lock_guard lock(mutex_);
+  uint64_t& lowest = lowest_ids_.try_emplace(lane.committer().tenure(), hidden.id).first->second;
+  lowest = std::min(lowest, hidden.id);
+  return hidden;
 }
 
 void Cleanup::note_abandoned(Lane& lane, uint64_t hidden_id) noexcept {
   const std::lock_guard lock(mutex_);
-  forget_earlier_tenures();
-  if (lane.committer().tenure() == abandoned_in_)
-    pager_.errors().attempt("cleanup.abandon", [&] { abandoned_.insert(hidden_id); });
+  pager_.errors().attempt("cleanup.abandon", [&] {
+    WriteGate::Tenure& tenure = abandoned_[hidden_id];
+    tenure = std::max(tenure, lane.committer().tenure());
+  });
 }
 
 void Cleanup::release_abandoned(Lane& lane) noexcept {
@@ -278,12 +284,18 @@ void Cleanup::release_abandoned(Lane& lane) noexcept {
 
 std::set<uint64_t> Cleanup::abandoned() {
   const std::lock_guard lock(mutex_);
-  forget_earlier_tenures();
-  return abandoned_;
+  std::erase_if(abandoned_, [&](const auto& each) {
+    const auto went_back_past_it = [&](const auto& later) { return later.second <= each.first; };
+    return std::any_of(lowest_ids_.upper_bound(each.second), lowest_ids_.end(), went_back_past_it);
+  });
+  std::set<uint64_t> ids;
+  for (const auto& each : abandoned_) ids.insert(each.first);
+  return ids;
 }
 
 // Returns whether all that were abandoned are garbage now, or gone. Only find_garbage can tell which may be.
 bool Cleanup::disown_abandoned(Lane& lane) {
+  if (WriteGate(pager_.log()).is_shut()) return false;
   bool all = false;
   pager_.errors().attempt("cleanup.abandon", [&] {
     const std::set<uint64_t> noted = abandoned();
@@ -298,7 +310,7 @@ bool Cleanup::disown_abandoned(Lane& lane) {
         settled.clear();
         do {
           std::optional<tree::HiddenTree> hidden = tree::find_hidden(pages, *next);
-          if (hidden && hidden->owner != tree::HiddenTree::garbage) {
+          if (hidden && hidden->owner == pager_.incarnation()) {
             if (!std::ranges::binary_search(garbage, *next)) continue;
             hidden->owner = tree::HiddenTree::garbage;
             tree::update_hidden(pages, *hidden);

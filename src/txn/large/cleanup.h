@@ -4,11 +4,13 @@
 // anyone may do any chunk at any time, and nobody has to finish.
 #pragma once
 
+#include <map>
 #include <set>
 #include <vector>
 
 #include "shared/sighting.h"
 #include "shared/worker.h"
+#include "tree/hidden.h"
 #include "txn/large/drain.h"
 
 namespace wharf::txn {
@@ -37,9 +39,10 @@ class Cleanup {
   // should help, a thread drains the rest.
   void help(Lane& lane, const Deadline& call, platform::Nanos transaction_began_at);
 
+  // Every hidden tree of this handle's is made so, in a commit of `lane`.
+  tree::HiddenTree add_hidden(Lane& lane, PageEditor& pages, PageId root, uint64_t id_min = 1);
   // Gives up a hidden tree of this handle's, which nobody else would free while it lives. With no memory to
   // note it, it stays until the handle has closed. Call `release_abandoned` after the last of them.
-  // It stays too if the node has been a standby since `lane` made it, since its id may then be another tree's.
   void note_abandoned(Lane& lane, uint64_t hidden_id) noexcept;
   // Makes them garbage, and frees what it can in a moment. If it cannot commit just now, a thread goes on trying.
   void release_abandoned(Lane& lane) noexcept;
@@ -56,7 +59,6 @@ class Cleanup {
   std::vector<uint64_t> find_garbage(Lane& lane);
   void free_chunk(Lane& lane, Chunker& chunker, std::vector<uint64_t>& garbage);
   std::set<uint64_t> abandoned();
-  void forget_earlier_tenures();
   bool disown_abandoned(Lane& lane);
   std::optional<platform::Nanos> retry_disowning();
   std::optional<platform::Nanos> drain_in_background();
@@ -66,8 +68,10 @@ class Cleanup {
   platform::Counter next_look_at_{};
   Sighting last_beat_;
   platform::Mutex mutex_;
-  std::set<uint64_t> abandoned_;  // and not known to be garbage yet; under mutex_
-  WriteGate::Tenure abandoned_in_ = 0;
+  // These are under mutex_. An id is used again if a node takes back the commit that gave it out.
+  std::map<uint64_t, WriteGate::Tenure>
+      abandoned_;  // and not known to be garbage yet, with the tenure that made each
+  std::map<WriteGate::Tenure, uint64_t> lowest_ids_;  // of this handle's trees
   Worker disowner_{pager_.errors(), "cleanup.abandon", [this] { return retry_disowning(); }};
   platform::Atomic<uint32_t> drainer_has_work_{};
   Worker drainer_{pager_.errors(), "cleanup.finish", [this] { return drain_in_background(); }};

@@ -207,7 +207,7 @@ void LayerSetWriter::build_small_trees() {
       tree::Builder builder(pages, sink);
       plans_[next].rows([&](Bytes key, Bytes value, bool flag) { builder.add(key, value, flag); });
       const PageId root = builder.finish();
-      *plans_[next].tree = {.id = tree::add_hidden(pages, root, engine_.pager().incarnation()).id,
+      *plans_[next].tree = {.id = engine_.cleanup().add_hidden(workspace_.lane(), pages, root).id,
                             .root = root};
     } while (++next < plans_.size() && is_small(plans_[next]) && plans_[next].pages <= pages.pages_left());
   });
