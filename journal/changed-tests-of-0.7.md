@@ -1,6 +1,6 @@
 # The tests that 0.7 changed
 
-A checker read every change since 0.6.0 (3fdcd5a2) to an existing test, simulator check, planted bug or model, up to commit 1c16fdc4.
+A checker read every change since 0.6.0 (3fdcd5a2) to an existing test, simulator check, planted bug or model, up to commit 42f46c02.
 It also read the changes to the testers' fault scripts, which are outside the repository. The checker and all the authors are models, and the checker wrote none of these changes.
 The verdicts come from reading the diffs, unless a row says more. Tests that were only added are left out.
 [Another page](weakened-checks.md) has the simulator's excuses, and the checker's own changes.
@@ -27,13 +27,16 @@ The verdicts come from reading the diffs, unless a row says more. Tests that wer
 | Two `PagerTest` cases lose the header's note as well as `DB-note` | They need a recovery with no note, and there are now two |
 | `recovery_follows_orphan` and `reuse_before_horizon_durable` use [new scenarios](masked-planted-bugs.md#masked-by-the-fixes-of-07) | Each still breaks one guard, though the second now frees the segments one write earlier. The old scenarios stay |
 | Two scripts of known issues about the last flush were deleted | That bug is fixed. The checker ran both again, and both pass |
+| Tests of a deleted log delete both its names, and `Handing.NoFileBeside…` lists the second | The assertions are the same, and `LogLink` tests the deletion of one name. The simulator has no hard links, so it never tries that path |
+| `Nodes.AWriterWaitsForTheQuorum…` confirms its timed-out commit before the flood | Commits are now refused after such a timeout, so the flood would have failed without reaching its limit |
+| A copy of a tester's checker of quorums empties a removed host's folder before it joins again | With its old files it is now refused, which `OneHistory.AHostThatIsCutOff…` tests. Nothing else differs |
 | `Copies` tests count epochs from the last | Their order is the same |
 | `Frames` and `RecordJson` refuse kind 9 and format 3 | Kind 8 and format 2 now exist. The checksum of the older messages is unchanged |
 | `LastingFiles` also watches `fdatasync`, and expects "File too large" | That is the true cause of the failure that it provokes |
 | The script `event-loops-never-fail-without-a-majority` starts a second relay | One host no longer confirms the commits of its set-up |
 | In `failover.pml` a lone voter takes no writes, and sure reports need only meet every majority | Both follow the protocol. No property or search was removed |
 | Patches of planted bugs follow the code that moved; `read_without_recheck` is aimed at a scenario | Each plants the same mistake |
-| `Archive.ChangedObjectsAndNames…`, one `Etcd` test, one `Diagnostics` test, `IdleBesideACrowd`, `lmdb-alone`, `set-role` and the simulator's archivist follow new interfaces, or share code with new tests | They check the same |
+| `Archive.ChangedObjectsAndNames…`, one `Etcd` test, one `Diagnostics` test, one `Onlooker` test, `IdleBesideACrowd`, `lmdb-alone`, `set-role` and the simulator's archivist follow new interfaces, or share code with new tests | They check the same |
 
 ## Stricter
 

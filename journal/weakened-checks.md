@@ -66,3 +66,6 @@ The checker wrote all but the last, and saw each fail with its fix taken out.
 
 With the narrower excuses, about 41,000 runs were made: 25,429 general seeds, 9,444 with `--onlookers`, and the rest aimed at rot, failing disks, containers and clusters.
 Two failed, under a first form of T16's check that did not know of writes that are cut short. Both pass with that cause. None showed a bug of the engine.
+
+A later commit had 30,000 more general seeds and 4,390 of clusters. One failed, under T19's new rule that `busy` needs a whole timeout.
+An undo had met damage that the simulator injected, and gave `busy` at once to say that its host takes a fresh copy, as it is meant to. The checker added that cause, for that message alone.

@@ -44,8 +44,9 @@ struct Process {
   // Set by its system calls.
   Nanos sync_lacked_space_at = 0;
   Nanos met_unstored_bytes_at = 0;  // it made a call, as an onlooker, while the cache had such bytes
-  Nanos found_all_paused_at = 0;    // all who had the shared memory, and in other containers
-  std::vector<int> memories;        // the descriptors by which it has mapped the database's shared state
+  Nanos undo_met_damage_at = 0;
+  Nanos found_all_paused_at = 0;  // all who had the shared memory, and in other containers
+  std::vector<int> memories;      // the descriptors by which it has mapped the database's shared state
 };
 
 struct Thread {

@@ -95,7 +95,10 @@ bool sometimes(const char* choice) {
     return false;
   if (std::string_view(choice) == "patrol.seems_damaged" && !world.injector.is_enabled()) return false;
   if (!world.random.one_in(world.plan.unusual_one_in)) return false;
-  if (std::string_view(choice) == "replica.undo_meets_damage" && !world.lets_host_forget()) return false;
+  if (std::string_view(choice) == "replica.undo_meets_damage") {
+    if (!world.lets_host_forget()) return false;
+    world.scheduler.process().undo_met_damage_at = world.now();
+  }
   world.count("step.", choice);
   world.trace("  ", choice, " (by choice)");
   return true;
