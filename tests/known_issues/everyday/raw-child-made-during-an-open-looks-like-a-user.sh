@@ -21,7 +21,7 @@ int main(int, char** words) {
     for (int count = 0; count < 40 && (count == 0 || !is_open); ++count) {
       const int helper = _Fork();
       if (helper == 0) _exit(sleep(20));
-      printf("%d\n", helper);
+      if (helper > 0) printf("%d\n", helper);
     }
   };
   std::thread starter;
@@ -42,7 +42,7 @@ ulimit -n 4096 || cannot "too few descriptors"
 for round in {1..100}; do
   ./service "${CONTROL:-0}" >helpers 2>said
   status=$?
-  xargs kill -9 <helpers
+  xargs -r kill -9 <helpers
   ((status == 0)) || wrong "round $round: $(<said)"
 done
 right "100 closes worked"
