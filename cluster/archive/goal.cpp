@@ -152,9 +152,7 @@ std::string nearest_moments(Catalog& catalog, Goal goal, const std::optional<Fou
   std::map<uint64_t, std::string> edges;
   for (const Period& period : periods) {
     for (const Landmark& edge : {period.first, period.last}) {
-      // No time restores a period that began and ended within one millisecond.
-      const std::string text =
-          period.first.time > period.last.time ? cli::point_text(edge.point) : text_of(edge);
+      const std::string text = text_of(edge, period);
       if (goal.kind != Kind::position) edges[goal.kind == Kind::time ? edge.time : edge.point.number] = text;
       if (goal.kind == Kind::position && edge.position != 0) edges[edge.position] = text;
     }

@@ -47,6 +47,10 @@ std::string text_of(const Landmark& landmark) {
   return concat(time_text(landmark.time), " (", cli::point_text(landmark.point), ")");
 }
 
+std::string text_of(const Landmark& edge, const Period& period) {
+  return period.has_times() ? text_of(edge) : cli::point_text(edge.point);
+}
+
 std::vector<Period> periods_in(Catalog& catalog) {
   const size_t damage_before = catalog.damage().size();
   std::vector<Period> periods;

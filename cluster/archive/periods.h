@@ -21,7 +21,12 @@ struct Period {
   Landmark last;
   std::optional<Point> parts_from{};  // the last commit that it shares with an earlier period
   bool follows_gap = false;
+
+  // No time restores one that began and ended within a millisecond.
+  bool has_times() const { return first.time <= last.time; }
 };
+
+std::string text_of(const Landmark& edge, const Period& period);
 
 // In the order in which they were written. No commit is in two.
 std::vector<Period> periods_in(Catalog& catalog);

@@ -48,7 +48,7 @@ std::string contents_as_text(Catalog& catalog) {
   const std::vector<Period> periods = periods_in(catalog);
   for (const Period& period : periods) {
     text += fmt::format(
-        "restorable  from {} to {}{}\n", text_of(period.first), text_of(period.last),
+        "restorable  from {} to {}{}\n", text_of(period.first, period), text_of(period.last, period),
         period.parts_from ? ", which went its own way after " + cli::point_text(*period.parts_from) : "");
   }
   if (text.empty()) text = "restorable  nothing, until there is a whole base\n";
@@ -75,6 +75,7 @@ std::string contents_as_json(Catalog& catalog) {
         {{"from", json_of(period.first)},
          {"to", json_of(period.last)},
          {"parts_from", period.parts_from ? Json(cli::point_text(*period.parts_from)) : Json()}});
+    if (!period.has_times()) periods.back()["from"]["time"] = periods.back()["to"]["time"] = nullptr;
   }
   for (const Base& base : catalog.bases()) {
     if (!base.is_damaged) bases.emplace_back(json_of(landmark_of(base)))["bytes"] = base.bytes;

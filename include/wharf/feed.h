@@ -31,7 +31,7 @@ struct FeedRetention {
 };
 
 struct FeedOptions {
-  FeedDetail detail = FeedDetail::values;
+  std::optional<FeedDetail> detail;  // by default `values`, but a table that has `old_values` keeps that
   // One that is not set stays as it is, or has FeedRetention's default in a new feed.
   std::optional<std::chrono::milliseconds> keep_age;
   std::optional<uint64_t> keep_bytes;

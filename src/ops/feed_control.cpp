@@ -59,9 +59,9 @@ class FeedControl {
  private:
   void check(const std::vector<std::string>& tables, const FeedOptions& options) const {
     for (const std::string& table : tables) tree::check_table_name(*lane_, table);
-    if (options.detail < FeedDetail::none || options.detail > FeedDetail::old_values)
+    if (options.detail && (options.detail < FeedDetail::none || options.detail > FeedDetail::old_values))
       fail(Errc::invalid_argument, pager_.path(), "the feed has no detail ",
-           static_cast<int>(options.detail));
+           static_cast<int>(*options.detail));
     if (options.keep_age && options.keep_age->count() <= 0)
       fail(Errc::invalid_argument, pager_.path(), "the feed must keep commits for at least a millisecond");
     if (const uint64_t least = keep_pages_min * lane_->page_bytes();
@@ -100,19 +100,22 @@ class FeedControl {
 
   // Each table takes a commit, which calls `start` first. Consumers are told, or they would take a table that was left
   // out for a while for one that did not change. A feed that is only starting has none.
-  void set_details(const std::vector<std::string>& tables, FeedDetail detail,
+  void set_details(const std::vector<std::string>& tables, std::optional<FeedDetail> given,
                    const std::function<bool(PageEditor&)>& start) {
     std::vector<std::optional<Bytes>> names(tables.begin(), tables.end());
     if (names.empty()) names.emplace_back();
     for (const std::optional<Bytes>& table : names) {
-      feed::EventBuffer event;
-      event.write({.kind = RowChange::Kind::set_detail,
-                   .table = table.value_or(""),
-                   .detail = detail,
-                   .all_tables = !table});
       commit([&](PageEditor& pages) {
         const bool is_starting = start(pages);
+        const FeedDetail old = table ? feed::detail_of(pages, *table)
+                                     : static_cast<FeedDetail>(feed::Settings::read(pages).other_tables);
+        const FeedDetail detail = given.value_or(std::max(old, FeedDetail::values));
         if (!feed::set_detail(pages, table, detail) || is_starting) return;
+        feed::EventBuffer event;
+        event.write({.kind = RowChange::Kind::set_detail,
+                     .table = table.value_or(""),
+                     .detail = detail,
+                     .all_tables = !table});
         feed::append(pages, feed::Shelf::read(pages), txn::sign(lane_->committer(), pager_.options()),
                      {.events = event.bytes()});
       });

@@ -2,6 +2,7 @@
 #include <set>
 
 #include "archive/goal.h"
+#include "archive/reports.h"
 #include "archive/upkeep.h"
 #include "fixture.h"
 
@@ -74,8 +75,8 @@ struct Model {
     object_ends.push_back(last);
   }
 
-  void take_base(const Moment& commit) {
-    const BaseName name{serial, id_of(commit), commit.tag, {commit.time, commit.time + 1},
+  void take_base(const Moment& commit, RecordTime idle = 1) {
+    const BaseName name{serial, id_of(commit), commit.tag, {commit.time, commit.time + idle},
                         {},     commit.digest, 1};
     put_object(store, PartName{name.id, 0}.text(), {});
     put_object(
@@ -174,6 +175,16 @@ TEST(ForkedHistories, AreNotDamagedByOneBadReadNorPrunedBesideMany) {
   const size_t objects = model.store.objects.size();
   EXPECT_TRUE(caught([&] { prune(model.store, model.clock + 10, false); }, Errc::io));
   EXPECT_EQ(model.store.objects.size(), objects);
+}
+
+TEST(Listing, GivesNoTimeForAPeriodThatNoTimeRestores) {
+  Model model(0);
+  model.store.objects.clear();
+  model.take_base(model.in_use[0], 0);
+  Catalog catalog(model.store);
+  EXPECT_THAT(contents_as_text(catalog),
+              testing::ContainsRegex("restorable  from [0-9]+@[0-9a-f]+ to [0-9]+@"));
+  EXPECT_THAT(contents_as_json(catalog), testing::HasSubstr(R"("time": null)"));
 }
 
 TEST(ForkedHistories, AreNotSeenInABaseThatIsAheadOfTheLog) {

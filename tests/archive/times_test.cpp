@@ -15,13 +15,27 @@ std::string reading_of(const std::string& text) try {
 }
 
 TEST(Times, AreTakenAsPeopleAndProgramsWriteThem) {
-  for (const char* text :
-       {"2027-01-18T13:02:00Z", "2027-01-18 13:02 utc", "2027-01-18T14:02+01:00",
-        "2027-01-18 14:02:00.000123+01", "2027/01/18 08:02 -0500", "2027-01-18 18:32 UTC+5:30",
-        "2027-01-18 14:02 local", "18.1.2027 14:02 local time", "1/18/2027 8:02am America/New_York",
-        "18/01/2027 1:02 PM GMT", "Mon Jan 18 14:02:00 CET 2027", "Mon, 18 Jan 2027 13:02:00 +0000",
-        "January 18th, 2027 at 2:02 pm Europe/Paris", "@1800277320", "2027-01-18 07:02:00 -0600 CST",
-        "2027-01-18 13:02:00 +0000 UTC"})
+  for (const char* text : {"2027-01-18T13:02:00Z",
+                           "2027-01-18 13:02 utc",
+                           "2027-01-18T14:02+01:00",
+                           "2027-01-18 14:02:00.000123+01",
+                           "2027/01/18 08:02 -0500",
+                           "2027-01-18 18:32 UTC+5:30",
+                           "2027-01-18 14:02 local",
+                           "18.1.2027 14:02 local time",
+                           "1/18/2027 8:02am America/New_York",
+                           "18/01/2027 1:02 PM GMT",
+                           "Mon Jan 18 14:02:00 CET 2027",
+                           "Mon, 18 Jan 2027 13:02:00 +0000",
+                           "January 18th, 2027 at 2:02 pm Europe/Paris",
+                           "@1800277320",
+                           "2027-01-18 07:02:00 -0600 CST",
+                           "2027-01-18 13:02:00 +0000 UTC",
+                           "20270118T130200Z",
+                           "20270118T1402+0100",
+                           "18/Jan/2027:14:02:00 +0100",
+                           "18-JAN-2027 13:02 UTC",
+                           "2027-01-18 23:02:00 +1000 ChST"})
     EXPECT_EQ(reading_of(text), "2027-01-18T13:02:00.000Z") << text;
   EXPECT_EQ(reading_of("2027-07-01 12:00:07.3119 am local"), "2027-06-30T22:00:07.311Z");
   EXPECT_EQ(reading_of("2027-07-01 12:00:07,311 Z"), "2027-07-01T12:00:07.311Z");
@@ -61,6 +75,10 @@ TEST(Times, ThatAreAmbiguousOrImpossibleAreRefused) {
       {"2027-02-30T14:02Z", "not a time"},
       {"2027-01-08T24:02Z", "not a time"},
       {"2027-01-08T14:2Z", "not a time"},
+      {"20270108T240200Z", "not a time"},
+      {"20270108T14020Z", "not a time"},
+      {"20270108T140200", "no time zone"},
+      {"08/Jan/27:14:02:00 +0000", "not a time"},
       {"14:02 pm Z", "not a time"},
       {"14:02 +01:00 +02:00", "not a time"},
       {"5M ago", "not a time"},

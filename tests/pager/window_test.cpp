@@ -52,5 +52,14 @@ TEST_F(WindowTest, LargeCommitsWidenItAtOnce) {
   EXPECT_GE(load().window, widest);
 }
 
+// What it logs would take over twice the bound, and the log's cap is far above both.
+TEST_F(WindowTest, StopsWideningAndBoundsTheLogBesideALongReader) {
+  Snapshot reader = database_.snapshot();
+  put(450, 70'000);
+  EXPECT_LE(load().window, widest * 5 / 4);
+  EXPECT_LE(std::filesystem::file_size(concat(dir_.file(), "-commits")), log_copies * 3 * widest);
+  EXPECT_EQ(reader.get(database_.table("t"), "70000-0"), std::nullopt);
+}
+
 }  // namespace
 }  // namespace wharf

@@ -33,7 +33,7 @@ if(WHARF_BUILD_TESTS)
   target_link_options(wharf-command-faults PRIVATE -fno-sanitize=all)
   set_target_properties(wharf-command-faults PROPERTIES CXX_VISIBILITY_PRESET default)
   foreach(part rows words stops transfer columns objects renames misreads odd_inputs many_tables other_files endless
-               orders peers status maintenance neighbours full still_full
+               orders bulk_load_beside_a_writer peers status maintenance neighbours full still_full
                restored_and_full failing_openers points feed doctor doctor_of_mounts onlooker)
     add_test(NAME command.${part} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/test.sh $<TARGET_FILE:wharf-command> ${part}
                                           $<TARGET_FILE:wharf-command-faults>)

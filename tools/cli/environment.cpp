@@ -20,6 +20,11 @@ bool has_notes(Snapshot& snapshot) {
   return snapshot.find_table(notes_table_name).has_value();
 }
 
+bool has_rows(Snapshot& snapshot, const std::string& name) {
+  const std::optional<Table> table = snapshot.find_table(name);
+  return table && snapshot.scan(*table).first();
+}
+
 bool is_for_drop_in(Snapshot& snapshot, const std::filesystem::path& database) {
   return database.extension() == ".mdb" || has_notes(snapshot);
 }
@@ -80,11 +85,17 @@ void LoadedTables::save_orders(Transaction& transaction) const {
   }
 }
 
+void LoadedTables::check_reordered_are_empty(Snapshot& snapshot) const {
+  for (const auto& [name, order] : orders_) {
+    if (order.given != order.noted && has_rows(snapshot, name))
+      throw Error(Errc::conflict, fmt::format(R"(table "{}" gained rows during the load)", escaped(name)));
+  }
+}
+
 void LoadedTables::restore_orders(Transaction& transaction) const {
   for (const auto& [name, order] : orders_) {
-    if (order.given == order.noted) continue;
-    const std::optional<Table> table = transaction.find_table(name);
-    if (!table || !transaction.scan(*table).first()) lmdb::save_order(transaction, name, order.noted);
+    if (order.given != order.noted && !has_rows(transaction, name))
+      lmdb::save_order(transaction, name, order.noted);
   }
 }
 

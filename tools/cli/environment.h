@@ -27,7 +27,8 @@ class LoadedTables {
 
   // To be committed with the rows, or before them.
   void save_orders(Transaction& transaction) const;
-  void restore_orders(Transaction& transaction) const;  // of the tables that have stayed empty
+  void check_reordered_are_empty(Snapshot& snapshot) const;  // or their rows would be read in the new order
+  void restore_orders(Transaction& transaction) const;       // of the tables that have stayed empty
   // To be committed with the rows, or after them. Only a database that is for the drop-in gets a listing.
   void save_listing(Transaction& transaction, const std::filesystem::path& database) const;
 

@@ -15,8 +15,7 @@ using Word = std::optional<std::string>;
 struct Arguments {
   std::vector<std::string> tables;
   bool all = false;
-  bool keys_only = false;
-  bool old_values = false;
+  std::optional<FeedDetail> detail;
   std::optional<double> keep_seconds;
   std::optional<uint64_t> keep_bytes;
   Word after, since, until, through, before, table, label;
@@ -78,10 +77,7 @@ void check_tables_or_all(const Arguments& given) {
 
 Exit enable(const Program& program, const Arguments& given) {
   check_tables_or_all(given);
-  FeedOptions options{.detail = given.keys_only    ? FeedDetail::keys
-                                : given.old_values ? FeedDetail::old_values
-                                                   : FeedDetail::values,
-                      .keep_bytes = given.keep_bytes};
+  FeedOptions options{.detail = given.detail, .keep_bytes = given.keep_bytes};
   if (given.keep_seconds)
     options.keep_age = std::chrono::floor<std::chrono::milliseconds>(duration_of(*given.keep_seconds));
   Database database = program.open(Use::change);
@@ -192,8 +188,14 @@ void add_feed_commands(Program& program) {
                           enable);
   add_words(enabler, "TABLE", given->tables, "Tables, which need not exist yet");
   enabler.add_flag("--all", given->all, "Every table that has no setting of its own, now or later");
-  enabler.add_flag("--keys-only", given->keys_only, "Leave out the values")
-      ->excludes(enabler.add_flag("--old-values", given->old_values, "Also record what each row was"));
+  const auto add_detail = [&](const char* name, FeedDetail detail, const char* description) {
+    return enabler.add_flag_callback(
+        name, [given, detail] { given->detail = detail; }, description);
+  };
+  CLI::Option* keys = add_detail("--keys-only", FeedDetail::keys, "Leave out the values");
+  CLI::Option* old =
+      add_detail("--old-values", FeedDetail::old_values, "Also record what each row was")->excludes(keys);
+  add_detail("--values", FeedDetail::values, "No longer record what each row was")->excludes(keys, old);
   const std::map<std::string, double> units{{"s", 1}, {"m", 60}, {"h", 3600}, {"d", 86400}};
   enabler
       .add_option("--keep", given->keep_seconds, "How long to keep commits, in s, m, h or d [24h at first]")
@@ -223,7 +225,8 @@ void add_feed_commands(Program& program) {
   add_word(reader, "--table", given->table, "Only this table's changes");
   add_word(reader, "--label", given->label, "Only commits with this label");
   reader.add_flag("-f,--follow", given->follow, "Wait for more");
-  reader.add_option("-n,--limit", given->limit, "Stop after this many commits")->check(whole_number_check());
+  reader.add_option("-n,--limit", given->limit, "Stop after this many commits")
+      ->transform(whole_number_check());
 
   CLI::App& expirer = add("expire", "Erase the feed's oldest commits now",
                           "  wharf feed expire port.db --before 2027-01-08T00:00+01:00\n"

@@ -172,6 +172,7 @@ class BulkTableLoader final : public Loader {
                     [](const auto& each) { return each.first.starts_with(records::catalogue_name); });
     saved_orders_ = true;
     database().update([&](Transaction& transaction) {
+      tables().check_reordered_are_empty(transaction);
       tables().save_orders(transaction);
       for (const auto& [name, definition] : definitions_) {
         if (transaction.peek(catalogue_, name))

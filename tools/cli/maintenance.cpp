@@ -244,7 +244,7 @@ void add_maintenance_commands(Program& program) {
       add_word(backer, "--since", given->since_file, "Make an increment on top of this backup")
           ->check(path_check());
   backer.add_option("--since-position", given->since, "The same, by the number that the backup printed")
-      ->check(whole_number_check())
+      ->transform(whole_number_check())
       ->excludes(since);
   backer.add_flag("--with-feed", given->with_feed, "Keep the feed, which holds rows that have been erased");
   backer.add_flag("--allow-damage", given->allow_damage,

@@ -98,7 +98,8 @@ void add_status_commands(Program& program) {
   live.add_option("-i,--interval", given->interval_seconds, "Time between screens")
       ->check(seconds_check())
       ->capture_default_str();
-  live.add_option("-n,--limit", given->screens, "Stop after this many screens")->check(whole_number_check());
+  live.add_option("-n,--limit", given->screens, "Stop after this many screens")
+      ->transform(whole_number_check());
   live.add_flag("--tables", given->tables, about_tables);
 }
 

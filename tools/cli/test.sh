@@ -439,6 +439,11 @@ test_misreads() {
 
   printf 'name,port\nAurora,Haiphong' | wharf load db -t held --key name --value port --encoding windows-1258
   prints Haiphong wharf get db held Aurora
+  printf '{"key":"a","value":"\x95\x5c\\"~"}\n' | wharf load db -t japanese --encoding shift_jis
+  prints '表"~' wharf get db japanese a
+  exits 2 'line 2: this is a rule' wharf load db -t t --key name < <(printf 'name | port\n---|:--\nAurora | Kiel\n')
+  printf '%s\tv\n' {10..29} | wharf load db -t twenty --format scan
+  prints "$(seq 10 19)" wharf scan db twenty --keys --limit 010
   printf 'sep=;\n\xef\xbb\xbfid;name\n7;Aurora\n' | wharf load db -t marked --key name
   prints '{"id":"7","name":"Aurora"}' wharf get db marked Aurora
   printf 'name\nMeier, Hans\n' | wharf load db -t tabs --key name --format tsv
@@ -452,6 +457,21 @@ test_misreads() {
   for input in 'id,name\n1,Aurora\ntitle,id\nBorealis,2' 'id,name,port\na,Aurora,Kiel\nship,port,name\nb,Oslo,Borealis'; do
     exits 2 'line 3: the header appears again' wharf load db -t t --key id < <(printf '%b\n' "$input")
   done
+}
+
+test_bulk_load_beside_a_writer() {
+  wharf put db other k v
+  mkfifo dump
+  {
+    printf 'VERSION=3\nformat=print\ndatabase=t\ntype=btree\nreversekey=1\nHEADER=END\n'
+    printf ' %s\n %0500000d\n' a 0 b 0 c 0 d 0 e 0 f 0
+    until wharf tables db | grep -qx t; do sleep 0.01; done
+    wharf put db t xyz 1
+    echo DATA=END
+  } >dump &
+  exits 4 'rows' wharf load db dump --bulk
+  wait $!
+  exits 0 78797a wharf dump db --table t
 }
 
 test_odd_inputs() {
@@ -915,6 +935,8 @@ test_feed() {
   exits 2 'wharf feed enable --help' wharf feed enable db t --keep 7
   local start middle
   start=$(wharf feed enable db t 'odd=' --old-values --keep 7d --keep-size 1GB)
+  exits 0 'odd=: old_values' wharf feed status db
+  wharf feed enable db 'odd=' --keep 7d >/dev/null
   exits 0 'odd=: old_values' wharf feed status db
   exits 0 '168 hours' wharf feed status db
   WHARF_LABEL='deploy "7"' wharf put db t before second

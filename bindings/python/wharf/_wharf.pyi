@@ -132,7 +132,7 @@ class Database:
     def enable_feed(
         self,
         tables: str | Iterable[str] | None = None,
-        detail: Literal["keys", "values", "old_values"] = "values",
+        detail: Literal["keys", "values", "old_values"] | None = None,
         keep_seconds: float | None = None,
         keep_bytes: int | None = None,
     ) -> tuple[int, int]: ...

@@ -230,6 +230,12 @@ bool shows_header_was_title(std::string_view line, const Header& header, const R
   return later && (starts_block || later->column(key) == header.column(key));
 }
 
+// Markdown and some programs' printed tables have one below the header.
+bool is_rule(std::string_view line, char delimiter) {
+  return line.find("---") != std::string_view::npos &&
+         line.find_first_not_of(std::string("-+: ") + delimiter) == std::string_view::npos;
+}
+
 // Spreadsheets leave empty columns with no name, and some exports end each row with a delimiter. The first column
 // needs no name, since pandas and R give none to their index.
 void check_shape(const Fields& row, const Header& header) {
@@ -264,6 +270,10 @@ void read_csv(Lines& lines, const ReadOptions& options, RowSink& sink) {
   bool starts_block = true;
   for (uint64_t count = 0, last_line = lines.number(); lines.advance() && lines.skip_blanks(); ++count) {
     starts_block |= lines.number() != last_line + 1;
+    if (count == 0 && is_rule(lines.text(), header.delimiter))
+      reject(
+          "this is a rule, so the table was laid out for reading; export it as CSV, or move this row to the "
+          "end");
     const bool follows_title =
         count < title_lines_max && shows_header_was_title(lines.text(), header, options, starts_block);
     const Fields row = read_row(lines, Splitter(header.delimiter, header.is_spaced));

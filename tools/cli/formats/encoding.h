@@ -25,6 +25,7 @@ class Utf8Input {
   ReadBytes input_;
   std::string unread_;
   std::string encoding_;
+  bool gives_yen_ = false;
   std::unique_ptr<void, int (*)(iconv_t)> converter_{nullptr, iconv_close};
 };
 

@@ -105,6 +105,11 @@ std::tm clocks_in(const std::string& zone, sys_seconds moment) {
   return parts;
 }
 
+std::optional<std::tm> parts_in(const std::string& word, const char* format) {
+  std::tm parts{};
+  return strptime(word.c_str(), format, &parts) == &word[word.size()] ? std::optional(parts) : std::nullopt;
+}
+
 // A date, a time of day and a zone, in any order.
 class WrittenTime {
  public:
@@ -148,20 +153,48 @@ class WrittenTime {
   }
 
   void read_after(std::string_view digits) {
+    if (digits.size() == 8 && rest_.take("Tt")) return read_compact(digits);
     const int number = number_of(digits);
     if (Scanner(rest_).take(":") || Scanner(rest_).word({"am", "pm"})) return read_clock(number);
-    if (Scanner(rest_).take("-/.")) return read_date(digits);
+    if (Scanner ahead = rest_; ahead.take("-/."))
+      return ahead.letters().empty() ? read_date(digits) : read_date_with_name(number);
     rest_.word({"st", "nd", "rd", "th"});
     set(digits.size() == 4 ? year_ : day_, number);
   }
 
+  int sixtieths(std::string_view digits) const {
+    require(digits.size() == 2 && digits < "60");
+    return number_of(digits);
+  }
+
+  // ISO 8601's basic format, as in 20270108T172700Z.
+  void read_compact(std::string_view date) {
+    set(year_, number_of(date.substr(0, 4)));
+    set(month_, number_of(date.substr(4, 2)));
+    set(day_, number_of(date.substr(6)));
+    milliseconds clock = hours(sixtieths(rest_.digits(2)));
+    clock += minutes(sixtieths(rest_.digits(2)));
+    if (const std::string_view last = rest_.digits(); !last.empty())
+      clock += seconds(sixtieths(last)) + rest_.fraction(".,");
+    require(clock < days(1));
+    set(clock_, clock);
+  }
+
+  // As a web server's log has it: 08/Jan/2027:17:27:00.
+  void read_date_with_name(int day) {
+    rest_.take("-/.");
+    const std::optional<std::tm> parts = parts_in(std::string(rest_.letters()), "%b");
+    require(parts && rest_.take("-/."));
+    const std::string_view year = rest_.digits();
+    require(year.size() == 4);
+    set(year_, number_of(year));
+    set(month_, parts.value().tm_mon + 1);
+    set(day_, day);
+    rest_.take(":");
+  }
+
   void read_clock(int hour) {
-    const auto next_field = [&] {
-      if (!rest_.take(":")) return 0;
-      const std::string_view digits = rest_.digits();
-      require(digits.size() == 2 && digits < "60");
-      return number_of(digits);
-    };
+    const auto next_field = [&] { return rest_.take(":") ? sixtieths(rest_.digits()) : 0; };
     milliseconds clock = minutes(next_field());
     if (Scanner(rest_).take(":")) {
       clock += seconds(next_field());
@@ -215,15 +248,12 @@ class WrittenTime {
     if (rest_.word({"z", "utc", "gmt"})) return set(offset_, read_offset());
     if (rest_.word({"local"})) return set(zone_, "");
     const std::string word(rest_.to_blank());
-    std::tm parts{};
-    const auto is_name = [&](const char* format) {
-      return strptime(word.c_str(), format, &parts) == &word[word.size()];
-    };
-    if (is_name("%b")) return set(month_, parts.tm_mon + 1);
-    if (is_name("%a")) return set(weekday_, parts.tm_wday);
+    if (const auto parts = parts_in(word, "%b")) return set(month_, parts->tm_mon + 1);
+    if (const auto parts = parts_in(word, "%a")) return set(weekday_, parts->tm_wday);
     if (word.find('/') == std::string::npos) {
-      require(word.size() >= 3 && word.size() <= 5 &&
-              std::ranges::all_of(word, [](char letter) { return letter >= 'A' && letter <= 'Z'; }));
+      const auto is_capital = [](char letter) { return letter >= 'A' && letter <= 'Z'; };
+      require(word == "ChST" ||  // Guam's
+              (word.size() >= 3 && word.size() <= 5 && std::ranges::all_of(word, is_capital)));
       abbreviation_ = word;
       return set(zone_, "");
     }
