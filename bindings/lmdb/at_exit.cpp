@@ -8,7 +8,17 @@
 #include <cstdlib>
 #include <thread>
 
+#include "lmdb/interrupted_malloc.h"
 #include "lmdb/tracked.h"
+
+extern "C" int register_at_fork(void (*before)(), void (*in_parent)(), void (*in_child)(),
+                                void* library) __asm__("__register_atfork");
+
+// For this library and its engine only, which are never unloaded. The usual one drops the handlers as the library's
+// destructors run, so a fork that was under way would never unlock what the close needs.
+extern "C" int pthread_atfork(void (*prepare)(), void (*parent)(), void (*child)()) noexcept {
+  return register_at_fork(prepare, parent, child, nullptr);
+}
 
 namespace wharf::lmdb {
 namespace {
@@ -45,7 +55,7 @@ void close_environments(int /*status*/, void* /*argument*/) {
   if (call_depth != 0 || getpid() != owning_process) return;
   if (const std::lock_guard lock(tracked().mutex); tracked().environments.empty()) return;
   ++call_depth;  // so that this thread is never stopped
-  if (!try_stop_other_threads()) {
+  if (has_interrupted_malloc() || !try_stop_other_threads()) {
     std::fputs(
         "wharf: a thread was still in a call at exit, so commits stay in the log until the next open\n",
         stderr);

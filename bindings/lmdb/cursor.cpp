@@ -241,6 +241,7 @@ int mdb_cursor_open(MDB_txn* txn, MDB_dbi dbi, MDB_cursor** cursor) {
 void mdb_cursor_close(MDB_cursor* cursor) {
   PASS_ON_IF_REAL(mdb_cursor_close, cursor);
   if (cursor == nullptr) return;
+  const InCall in_call;
   if (cursor->writes) {
     if (cursor->txn == nullptr || cursor->txn->inherited_places.contains(cursor)) return;
     std::vector<MDB_cursor*>& listed = cursor->txn->family.cursors[cursor->dbi];

@@ -38,7 +38,12 @@ void open(MDB_env& env, const char* path, unsigned flags, mode_t mode) {
   Database database = env.files.emplace(path, flags, mode).open_database();
   // Only if need be, since opening must not wait for a writer.
   if ((flags & MDB_RDONLY) == 0 && !is_prepared(database.snapshot())) {
-    env.is_unused = prepare(database.begin_exclusive(), env.map_bytes);
+    try {
+      env.is_unused = prepare(database.begin_exclusive(), env.map_bytes);
+    } catch (const Error& error) {
+      if (error.code() != Errc::not_primary) throw;
+      env.awaits_preparing = true;
+    }
   }
   Snapshot snapshot = database.snapshot();
   env.handles = std::vector<Handle>(size_t{env.named_max} + unnamed_dbi + 1);

@@ -57,7 +57,8 @@ struct MDB_env : wharf::lmdb::OwnHandle {
   std::optional<wharf::Database> named_database;
   std::optional<wharf::lmdb::ScratchFolder> scratch_folder;
   std::optional<wharf::Database> scratch_database;
-  std::atomic<bool> is_unused = false;  // it is new, and no transaction is known to have written to it
+  std::atomic<bool> is_unused = false;         // it is new, and no transaction is known to have written to it
+  std::atomic<bool> awaits_preparing = false;  // it was opened on a standby, so its first writer does that
 
   std::string path;                   // as given
   wharf::lmdb::Descriptor looked_at;  // see is_in_lmdbs_format

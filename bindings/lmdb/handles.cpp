@@ -74,6 +74,7 @@ void lmdb::abort_handles(MDB_txn& txn) noexcept {
 void mdb_dbi_close(MDB_env* env, MDB_dbi dbi) {
   PASS_ON_IF_REAL(mdb_dbi_close, env, dbi);
   if (env == nullptr || dbi <= unnamed_dbi || dbi >= env->handles.size()) return;
+  const InCall in_call;
   const std::lock_guard lock(env->handles_mutex);
   env->handles[dbi].open = false;
   env->handles[dbi].openers.clear();

@@ -5,6 +5,7 @@
 
 #include "lmdb/abandoned.h"
 #include "lmdb/handles.h"
+#include "lmdb/prepare.h"
 #include "lmdb/temporary.h"
 
 using namespace wharf;
@@ -49,14 +50,22 @@ void start_reading(MDB_txn& txn) {
   ++*txn.family.counted_in;
 }
 
+Transaction take_write_lock(Database& database) {
+  return database.begin_exclusive(
+      {.sees = Sees::ordered_for_all, .timeout = time_before_exit(), .more_time = time_before_exit});
+}
+
 // A reader that begins under this lock must see all that the writer sees.
 void start_writing(MDB_txn& txn) {
+  if (txn.env.awaits_preparing) {
+    prepare(take_write_lock(txn.env.opened()), txn.env.map_bytes);
+    txn.env.awaits_preparing = false;
+  }
   Family& family = txn.family;
   while (family.database != &txn.env.opened()) {  // a temporary environment may move during the wait
     family.transaction.reset();
     family.database = &txn.env.opened();
-    family.transaction = family.database->begin_exclusive(
-        {.sees = Sees::ordered_for_all, .timeout = time_before_exit(), .more_time = time_before_exit});
+    family.transaction = take_write_lock(*family.database);
   }
   Transaction& transaction = *family.transaction;
   family.reader = &transaction;
@@ -271,6 +280,7 @@ void mdb_txn_abort(MDB_txn* txn) {
 void mdb_txn_reset(MDB_txn* txn) {
   PASS_ON_IF_REAL(mdb_txn_reset, txn);
   if (txn == nullptr || !txn->read_only) return;
+  const InCall in_call;
   const std::lock_guard lock(*txn->family.mutex);
   abort_handles(*txn);
   txn->doomed = false;

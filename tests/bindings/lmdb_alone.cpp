@@ -1,11 +1,19 @@
 // A program on a machine that has the drop-in and no real LMDB. Like Baloo, it deletes what it cannot open.
 // With HAS_UPSTREAM_LMDB set, there is one that is called plain liblmdb.so.
+// With EXITS_INSIDE_MALLOC set, a signal handler calls exit while the allocator is locked.
+// With EXITS_BESIDE_FORK set, it calls exit while another thread is in fork.
 // Usage: FOLDER FLAGS
 #include <dlfcn.h>
 #include <lmdb.h>
+#include <malloc.h>
+#include <unistd.h>
 
+#include <array>
+#include <atomic>
+#include <csignal>
 #include <filesystem>
 #include <string>
+#include <thread>
 
 // It takes the place of the C library's.
 extern "C" [[gnu::visibility("default")]] void* dlopen(const char* file, int mode) noexcept {
@@ -15,9 +23,41 @@ extern "C" [[gnu::visibility("default")]] void* dlopen(const char* file, int mod
   return reinterpret_cast<decltype(&dlopen)>(dlsym(RTLD_NEXT, "dlopen"))(file, mode);
 }
 
+// malloc_stats holds that lock while it writes, so a broken pipe brings the signal just then.
+static void exit_inside_malloc() {
+  std::array<int, 2> ends{};
+  if (pipe(ends.data()) != 0 || close(ends[0]) != 0 || dup2(ends[1], STDERR_FILENO) < 0) _exit(1);
+  signal(SIGPIPE, [](int /*signal*/) { std::exit(0); });
+  alarm(30);
+  malloc_stats();
+  _exit(1);
+}
+
+extern "C" int register_at_fork(void (*before)(), void (*in_parent)(), void (*in_child)(),
+                                void* library) __asm__("__register_atfork");
+static std::atomic<bool> is_forking;
+
+// It is registered first, so it runs after the drop-in's handler.
+static void delay_fork() {
+  is_forking = true;
+  std::this_thread::sleep_for(std::chrono::milliseconds(300));
+}
+
+static void exit_beside_fork() {
+  alarm(30);
+  std::thread([] {
+    if (fork() == 0) _exit(0);
+  }).detach();
+  while (!is_forking) std::this_thread::yield();
+  std::exit(0);
+}
+
 int main(int count, char** words) {
+  register_at_fork(delay_fork, nullptr, nullptr, nullptr);
   MDB_env* env = nullptr;
   if (count != 3 || mdb_env_create(&env) != 0) return 2;
   if (mdb_env_open(env, words[1], std::stoul(words[2]), 0600) != 0) std::filesystem::remove_all(words[1]);
+  if (std::getenv("EXITS_INSIDE_MALLOC") != nullptr) exit_inside_malloc();
+  if (std::getenv("EXITS_BESIDE_FORK") != nullptr) exit_beside_fork();
   mdb_env_close(env);
 }

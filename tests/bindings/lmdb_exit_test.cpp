@@ -80,6 +80,22 @@ TEST_F(DropInExit, EndsTheWaitOfAThreadThatWantsToWrite) {
   EXPECT_EQ(stored("key"), "value");
 }
 
+TEST_F(DropInExit, StopsAThreadThatResetsItsReader) {
+  run_program([&] {
+    static std::atomic<bool> is_closing;
+    std::thread([reader = begin(MDB_RDONLY)] {
+      is_closing.wait(false);
+      mdb_txn_reset(reader);
+      _exit(1);
+    }).detach();
+    calls.on_sync = [own = std::this_thread::get_id()](int /*descriptor*/) {
+      if (std::this_thread::get_id() != own || is_closing.exchange(true)) return;
+      is_closing.notify_one();
+      std::this_thread::sleep_for(std::chrono::milliseconds(300));
+    };
+  });
+}
+
 TEST_F(DropInExit, FromInsideACallLeavesTheLogToTheNextOpener) {
   run_program([&] {
     calls.on_sync = [own = std::this_thread::get_id()](int /*descriptor*/) {
@@ -90,6 +106,25 @@ TEST_F(DropInExit, FromInsideACallLeavesTheLogToTheNextOpener) {
   EXPECT_TRUE(has_log());
   EXPECT_EQ(stored("key"), "value");
 }
+
+TEST_F(DropInExit, FromASignalHandlerLeavesEveryRowInTheDataFile) {
+  run_program([] {
+    signal(SIGTERM, [](int /*signal*/) { std::exit(0); });
+    raise(SIGTERM);
+  });
+  EXPECT_FALSE(has_log());
+}
+
+#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)  // which wrap malloc and fork
+TEST_F(DropInExit, FromASignalHandlerInsideMallocEndsTheProgram) {
+  EXPECT_EQ(std::system(("EXITS_INSIDE_MALLOC=1 " LMDB_ALONE " '" + folder.path() + "' 0").c_str()), 0);
+}
+
+TEST_F(DropInExit, BesideAForkEndsTheProgramAndClosesTheFiles) {
+  EXPECT_EQ(std::system(("EXITS_BESIDE_FORK=1 " LMDB_ALONE " '" + folder.path() + "' 0").c_str()), 0);
+  EXPECT_FALSE(has_log());
+}
+#endif
 
 TEST_F(DropInExit, OfAForkedChildLeavesItsParentsEnvironmentOpen) {
   ASSERT_EQ(open(folder.path()), 0);

@@ -122,6 +122,29 @@ class StandbyTest(DatabaseTest):
         with unittest.mock.patch.dict(os.environ, WHARF_LOCAL_READS="1"):
             self.assertEqual((begin(read_only), begin(0)), (0, errno.EACCES))
 
+    @unittest.skipUnless(os.environ["WHARF_DROP_IN"], "the drop-in was not built")
+    def test_the_drop_in_opens_a_standby_with_a_wharf_programs_table(self) -> None:
+        lmdb = ctypes.CDLL(os.environ["WHARF_DROP_IN"])
+        path = self.folder / "drop-in"
+        no_subdir, read_only, create = 0x4000, 0x20000, 0x40000
+        with wharf.open(path) as db:
+            db.table("ships")
+        set_role(path, "standby")
+        env, txn, dbi = ctypes.c_void_p(), ctypes.c_void_p(), ctypes.c_uint()
+        lmdb.mdb_env_create(ctypes.byref(env))
+        self.addCleanup(lmdb.mdb_env_close, env)
+        lmdb.mdb_env_set_maxdbs(env, 2)
+        with unittest.mock.patch.dict(os.environ, WHARF_LOCAL_READS="1"):
+            self.assertEqual(lmdb.mdb_env_open(env, bytes(path), no_subdir, 0o600), 0)
+        self.assertEqual(lmdb.mdb_txn_begin(env, None, read_only, ctypes.byref(txn)), 0)
+        self.assertEqual(lmdb.mdb_dbi_open(txn, b"ships", 0, ctypes.byref(dbi)), 0)
+        lmdb.mdb_txn_abort(txn)
+
+        set_role(path, "primary")
+        self.assertEqual(lmdb.mdb_txn_begin(env, None, 0, ctypes.byref(txn)), 0)
+        self.assertEqual(lmdb.mdb_dbi_open(txn, b"ports", create, ctypes.byref(dbi)), 0)
+        self.assertEqual(lmdb.mdb_txn_commit(txn), 0)
+
 
 if __name__ == "__main__":
     unittest.main()
