@@ -72,7 +72,7 @@ Each was seen before its fix: 6 at the command line, and the others in their tes
 
 | | |
 |---|---|
-| a | Two paused processes that each have a socket of their own can still hold 1,026 descriptors, after 513 opens during each pause. That was reproduced. Only a receiver can empty a queue, and a sender cannot see its length. The promises list it |
+| a | Paused processes could hold 513 descriptors each. That is [fixed](bugs/queued-requests-shut-out-other-users.md) |
 | b | A spare that is quicker than the thread that started it is killed as that thread ends, and another starts 0.1 s later. A program under `wharf cluster run` that changes its user outlives a killed command. Neither was reproduced |
 | c | The manual asks that a blocked write be repeated with the same length, and with no read between. The relay may append to it, and does read. As far as we know OpenSSL refuses only a shorter write, and TLS 1.3 has no renegotiation. Not reading could stop two peers that both write |
 | d | `bad_alloc` in a callback would unwind through libcurl. Replies are limited to 1 MiB and 64 MiB |

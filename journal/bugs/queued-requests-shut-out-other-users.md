@@ -8,4 +8,9 @@ A tester, which is a model, found that one paused process with a hundred databas
 
 **Test.** `HandingBetweenUsers.AUserWithMoreDescriptorsInQueuesThanTheSoftLimitStillAnswers`.
 
-**Left.** The hard limit still applies. So does the soft one under a filter on system calls, which might kill a process for starting that child.
+That left the hard limit, and the soft one under a filter on system calls.
+
+**Second fix.** An opener first sends a probe with no descriptor, and sends its request only once that has been read. The probe fills the sender's buffer, so `poll` says when. A paused process now holds only the requests of those who were
+opening just as it stopped. The test is `Handing.ASocketThatNobodyReadsIsSentNoDescriptor`.
+
+**Cost.** Each join wakes the door's thread twice.

@@ -126,6 +126,21 @@ TEST_F(HandingBetweenUsers, RequestsThatAPausedMemberLeavesInItsSocketKeepNobody
   as(bob, [&] { expect_to_join(); });
 }
 
+TEST_F(Handing, ASocketThatNobodyReadsIsSentNoDescriptor) {
+  const platform::Socket unread = platform::bind_to(platform::resolve_path(door()));
+  const File main = File::open(path_, Access::write).value();
+  Door knocker(main, door());
+  const auto descriptors_after_knocks = [&] {
+    for (int knocks = 0; knocks < 3; ++knocks) knocker.knock(0);
+    int count = 0;
+    while (const auto message = platform::receive_message(unread->descriptor()))
+      count += message->files[0].number() >= 0 ? 1 : 0;
+    return count;
+  };
+  EXPECT_EQ(descriptors_after_knocks(), 0);
+  EXPECT_EQ(descriptors_after_knocks(), 1) << "once it has been read, however late";
+}
+
 TEST_F(HandingBetweenUsers, AUserWithMoreDescriptorsInQueuesThanTheSoftLimitStillAnswers) {
   std::array<platform::Socket, 2> unread;
   const auto running = member([&] {

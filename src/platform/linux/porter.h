@@ -16,8 +16,8 @@ std::optional<uint64_t> proof_byte(int reply);
 // The word of a request for parked locks. Any other asks for the memory and the socket, and for the alarm too if the
 // sender has room for that. A release that has none must still get the memory, to see why it cannot join.
 //
-// A request carries one descriptor, its reply socket. A paused member's socket can hold 513 requests, and Linux passes no
-// more descriptors for a user who has over 1,024 in queues, by the usual limits.
+// A request carries one descriptor, its reply socket. Linux passes no more descriptors for a user who has over 1,024 in
+// queues, by the usual limits. So a request is sent only once a *probe*, which has none and gets no answer, has been read.
 inline constexpr uint64_t asks_for_locks = ~uint64_t{0};
 
 class Porter;

@@ -1,5 +1,6 @@
 #include "platform/linux/sockets.h"
 
+#include <poll.h>
 #include <sched.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
@@ -148,6 +149,21 @@ std::optional<uint64_t> cookie_of(int socket) {
   socklen_t size = sizeof cookie;
   if (syscall(SYS_getsockopt, socket, SOL_SOCKET, SO_COOKIE, &cookie, &size) != 0) return std::nullopt;
   return cookie;
+}
+
+// A socket is writable while it has a quarter of its buffer in queues at most.
+bool send_probe(int socket) {
+  static constexpr std::array<char, 2048> probe{};
+  const int smallest_buffer = 0;  // which is about 4.5 KiB
+  syscall(SYS_setsockopt, socket, SOL_SOCKET, SO_SNDBUF, &smallest_buffer, sizeof smallest_buffer);
+  iovec part{const_cast<char*>(probe.data()), probe.size()};
+  const msghdr header{.msg_iov = &part, .msg_iovlen = 1};
+  return send_now(socket, header);
+}
+
+bool is_writable(int socket) {
+  pollfd wait{socket, POLLOUT, 0};
+  return uninterrupted([&] { return poll(&wait, 1, 0); }) != 0;
 }
 
 Socket connect_to(const Description& node, const Path& name) {

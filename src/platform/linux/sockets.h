@@ -44,6 +44,10 @@ bool send_message(int socket, uint64_t word, std::initializer_list<int> files);
 std::optional<Message> receive_message(int socket);
 std::optional<uint64_t> cookie_of(int socket);  // a number that the kernel gives to no other socket
 
+// A message with no descriptor, so large that the socket is not writable until it has been read.
+bool send_probe(int socket);
+bool is_writable(int socket);
+
 using Socket = std::shared_ptr<Description>;
 
 // Datagram sockets. Each is null if the name or the system does not allow it.
