@@ -5,9 +5,14 @@ Found by a tester, which is a model.
 - **Seen:** on an overlay, a program closed all its descriptors and then its handle. Two healthy writers hung, and a reader got `corrupt`. Under 0.2.0 an acknowledged commit was lost once.
 - **Cause:** an overlay's mappings keep no lock, so the handle passed for dead and its slot was taken. It then cleared that slot, and a third process took it too.
 - **Fix:** a snapshot's start and end, and a slot's release, first see that the slot is still ours. A commit already checks the files before it stages anything.
-- **Left:** such a handle that is paused between that look and its store.
 - **Cost:** two loads for each snapshot.
 - **Test:** `PagerTest.ALaneWhoseSlotWasTakenStoresNothingMoreInIt`.
+
+That left a handle that is paused between its look and its store. Wherever there is `/proc`, a mapping of the session's memory keeps its lock, so nobody takes its slots.
+Without `/proc`, it now also sees that its descriptor is still open, and otherwise stores nothing. That costs such a handle two more system calls for each snapshot.
+`Place.OnAnOverlayAHandleWhoseDescriptorsWereClosedStoresToItsSlotOnlyIfItStillLooksAlive` shows both.
+
+**Left:** an overlay, no `/proc`, no thread at the door, and descriptors that one thread closes while another is between that look and its store. No look can cure that, and nothing there can keep a lock that the program closes, short of another thread.
 
 The same tester found that wider buffers for deferred commits ([bugs/slow-updates-starve.md](slow-updates-starve.md)) could fill a small disk with `db-shm`. They are now widened only while all
 buffers together are under an eighth of the log's cap.

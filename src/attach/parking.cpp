@@ -15,6 +15,7 @@ void Parking::park(const Region& region) noexcept {
   if (sometimes("open.keeps_locks_in_descriptor")) return;
   bool mapping_lost_lock = false;
   files_.errors().attempt("lock.share", [&] { mapping_lost_lock = !park_incarnation(region); });
+  if (voucher_ == region.incarnation()) region.doubt_own_lock(check_has_locks_);
   if (mapping_lost_lock) return reached("open.mapping_lost_lock");
   files_.errors().attempt("lock.share", [&] { place_ = park_the_rest(region); });
   if (place_ == Place::own) return;

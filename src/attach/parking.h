@@ -41,6 +41,7 @@ class Parking {
   const FileSet& files_;
   const Membership& membership_;
   Handover& handover_;
+  const std::function<void()> check_has_locks_ = [this] { handover_.check_has_locks(); };
   platform::Mutex mutex_;    // for the rest
   Incarnation voucher_ = 0;  // whose byte of the main file it locks: its own, or the session's first
   Place place_ = Place::own;

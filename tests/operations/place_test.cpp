@@ -14,6 +14,7 @@
 
 #include "base/fail.h"
 #include "operations/fixture.h"
+#include "pager/pager.h"
 
 namespace wharf::test {
 namespace {
@@ -129,16 +130,41 @@ TEST_F(Place, ACloseThatLeavesTheLogSaysSo) {
   EXPECT_THAT(tables_of(path_), ElementsAre("t"));
 }
 
+void mount_overlay_in(const std::string& top) {
+  enter_private_mounts();
+  ASSERT_EQ(mount("none", top.c_str(), "tmpfs", 0, nullptr), 0);
+  ASSERT_EQ(chdir(top.c_str()), 0);
+  for (const char* name : {"lower", "upper", "work", "merged"}) fs::create_directory(name);
+  ASSERT_EQ(mount("none", "merged", "overlay", 0, "lowerdir=lower,upperdir=upper,workdir=work"), 0);
+}
+
+// Another handle may take a dead one's slot at any moment, even between that one's look at the slot and its store.
+TEST_F(Place, OnAnOverlayAHandleWhoseDescriptorsWereClosedStoresToItsSlotOnlyIfItStillLooksAlive) {
+  if (!may_mount()) GTEST_SKIP() << "mounts are not permitted here";
+  const std::string top = directory("top"), path = top + "/merged/db";
+  for (const bool has_proc : {true, false}) {
+    EXPECT_TRUE(Child([&] {
+                  mount_overlay_in(top);
+                  if (!has_proc) instrumented::always_choose("open.keeps_incarnation_on_main");
+                  Pager pager(path, {.use_socket = false});
+                  pager.start_tending();
+                  std::unique_ptr<Lane> lane = pager.cold_lane();
+                  const LogPosition position = lane->pin(Start::ordered);
+                  const Slot& slot = pager.log().region()->slots[lane->slot()];
+                  closefrom(STDERR_FILENO + 1);
+                  lane->unpin();
+                  lane.reset();
+                  EXPECT_EQ(slot.snapshot.load(), has_proc ? no_position : position);
+                  EXPECT_EQ(slot.owner.load() == 0, has_proc);
+                }).succeeds());
+  }
+}
+
 TEST_F(Place, OnAnOverlayAHandleWhoseDescriptorsWereClosedReadsNothingStale) {
   if (!may_mount()) GTEST_SKIP() << "mounts are not permitted here";
   const std::string top = directory("top"), path = top + "/merged/db";
   EXPECT_TRUE(Child([&] {
-                enter_private_mounts();
-                ASSERT_EQ(mount("none", top.c_str(), "tmpfs", 0, nullptr), 0);
-                ASSERT_EQ(chdir(top.c_str()), 0);
-                for (const char* name : {"lower", "upper", "work", "merged"}) fs::create_directory(name);
-                ASSERT_EQ(mount("none", "merged", "overlay", 0, "lowerdir=lower,upperdir=upper,workdir=work"),
-                          0);
+                mount_overlay_in(top);
                 // With a socket, the thread that answers it keeps the handle in its session.
                 for (const bool use_socket : {false, true}) {
                   const std::string later = concat("after ", use_socket);
