@@ -11,4 +11,4 @@
 
 The futexes lie in one array that changes only as handles come and go, so a snapshot reads it from its own cache. With over 64 it first looks whether anything is unflushed.
 In an `-O1` build on a busy machine, an empty snapshot took 128 ns beside one handle and 228 ns beside 48; a scan with a branch for each seat took 425 ns.
-A cut futex only makes readers wait for that handle's last commit. A handle with no thread, or whose sandbox refuses the futex, is tested by its lock, so its death can still be missed for as long as the lock outlasts it.
+A cut futex only makes readers wait for that handle's last commit. A handle with no thread, or whose sandbox refuses the futex, always counts as dead in that way, since its lock can outlast `waitpid` (`Outcome.AKeptHandleNoticesADeathWithNoLifelineBeforeItsLocksGo`).

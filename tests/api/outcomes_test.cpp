@@ -10,6 +10,7 @@
 
 #include "api/fixture.h"
 #include "base/fail.h"
+#include "platform/call_filter.h"
 #include "shared/generation.h"
 #include "support/failing_writes.h"
 
@@ -285,6 +286,23 @@ TEST_F(Outcome, AKeptHandleWaitsForNoPausedCommitterAndNoticesItsDeathBeforeItsL
   EXPECT_FALSE(has(bystander.snapshot(), "orphan"));
   writer.signal(SIGKILL);
   ASSERT_TRUE(writer.is_killed());
+  EXPECT_TRUE(has(bystander.snapshot(), "orphan"));
+  EXPECT_EQ(bystander.attachments().size(), 2) << "the writer's locks had gone";
+  *done = true;
+}
+
+TEST_F(Outcome, AKeptHandleNoticesADeathWithNoLifelineBeforeItsLocksGo) {
+  Database bystander = open();
+  Shared<std::atomic<bool>> done;
+  ASSERT_TRUE(Child([&] {
+                ASSERT_TRUE(filter_calls({SYS_set_robust_list}, SECCOMP_RET_ERRNO | EPERM));
+                instrumented::always_choose("open.keeps_locks_in_descriptor");
+                Database database = open();
+                if (syscall(SYS_clone, SIGCHLD, 0, 0, 0, 0) == 0)
+                  _exit(eventually([&] { return done->load(); }) ? 0 : 1);
+                dying_at_ = "commit.after_order";
+                database.update(putting("orphan"));
+              }).is_killed());
   EXPECT_TRUE(has(bystander.snapshot(), "orphan"));
   EXPECT_EQ(bystander.attachments().size(), 2) << "the writer's locks had gone";
   *done = true;
