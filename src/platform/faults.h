@@ -5,7 +5,8 @@
 
 namespace wharf::platform {
 
-void expect_faults();       // call it whenever the program's own code may have run on this thread
+// Call it whenever the program's own code may have run on this thread. It also readies the thread to throw with no memory.
+void expect_faults();
 void before_mapped_read();  // unblocks SIGBUS, unless it has done so since
 
 // While this lives, none of the program's code may run on the thread, so that one system call serves all its reads.

@@ -15,13 +15,13 @@
 #include <cerrno>
 #include <climits>
 #include <ctime>
-#include <exception>
 #include <map>
 #include <memory>
 #include <mutex>
 #include <system_error>
 
 #include "base/fail.h"
+#include "platform/faults.h"
 #include "platform/linux/affinity.h"
 #include "platform/linux/clock.h"
 #include "platform/linux/proc.h"
@@ -265,9 +265,7 @@ struct Thread::State {
   }
 
   static void* run(void* body) noexcept {
-    // In a library that `dlopen` loaded, a thread's state for exceptions is allocated at its first use, and the C library
-    // ends the process if that fails. So the first use must not be to throw std::bad_alloc.
-    [[maybe_unused]] const volatile int first_use = std::uncaught_exceptions();
+    expect_faults();
     prctl(PR_SET_NAME, thread_name.data());
     allow_binding();
     (*static_cast<std::function<void()>*>(body))();

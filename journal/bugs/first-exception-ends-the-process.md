@@ -1,0 +1,11 @@
+# A thread's first exception could end a program that had loaded Wharf by `dlopen`
+
+A model found it by reading, after Wharf's own threads had shown it.
+
+**Cause.** The C library allocates such a thread's state for exceptions at its first use, and exits with 127 if it cannot. That use may be to throw `bad_alloc`.
+
+**Fix.** Every thread now uses that state in its first call, in the one place that Wharf's own threads pass too.
+
+**Test.** `c.a_threads_first_exception_needs_no_memory`, which asks the loader whether the state exists. **Cost.** One test of a flag in each call.
+
+**Left.** A thread whose very first call comes when no memory is left. Any use of thread-local storage in a loaded library then ends the process. Static storage would avoid that, but there is so little of it that `dlopen` could fail.

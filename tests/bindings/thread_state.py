@@ -1,0 +1,30 @@
+"""A thread that has used the library, named by the argument, needs no memory to throw its first exception.
+
+After a `dlopen`, the C library allocates a thread's state for exceptions at its first use,
+and ends the process if it cannot.
+"""
+
+import ctypes
+import sys
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+
+RTLD_DI_TLS_DATA = 10
+
+library = ctypes.CDLL(sys.argv[1])
+runtime = ctypes.c_void_p(ctypes.CDLL("libstdc++.so.6")._handle)
+database = ctypes.c_void_p()
+
+
+def has_state_after_a_snapshot() -> bool:
+    snapshot, state = ctypes.c_void_p(), ctypes.c_void_p()
+    assert library.wharf_snapshot(database, ctypes.byref(snapshot)) == 0
+    library.wharf_end(snapshot)
+    assert ctypes.CDLL(None).dlinfo(runtime, RTLD_DI_TLS_DATA, ctypes.byref(state)) == 0
+    return state.value is not None
+
+
+with tempfile.TemporaryDirectory() as folder, ThreadPoolExecutor() as threads:
+    assert library.wharf_open(f"{folder}/test.db".encode(), None, ctypes.byref(database)) == 0
+    assert threads.submit(has_state_after_a_snapshot).result()
+    library.wharf_close(database)
