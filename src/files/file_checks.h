@@ -5,6 +5,7 @@
 #pragma once
 
 #include "files/file_set.h"
+#include "shared/deadline.h"
 #include "shared/region.h"
 
 namespace wharf {
@@ -14,7 +15,8 @@ class FileChecks {
  public:
   FileChecks(const Region& region, const FileSet& files);
 
-  void before_ordering();  // it makes no system call for a commit that has to queue for its flush
+  // It makes no system call for a commit that has to queue for its flush.
+  void before_ordering(const Deadline& deadline);
   void in_flush(const std::optional<platform::FileStatus>& log) noexcept;
   void after_flush() const;
 

@@ -96,6 +96,25 @@ bool has_trusted_owner(const File& log, const File& main) {
   return owner == 0 || owner == platform::own_user() || owner == main.status().owner;
 }
 
+// See pass_rights_on. Where there are no labels, it is enough that only the owner of both files can have put them together.
+bool is_meant_for(const File& log, const File& main) {
+  if (log.can_have_label()) return log.label() == main.provenance().birthmark;
+  const uint32_t owner = log.status().owner;
+  return owner == main.status().owner && log.is_in_directory_of(owner);
+}
+
+std::optional<File> open_needed_log(const platform::Path& path, Access access) {
+  try {
+    return File::open(path, access);
+  } catch (const Error& error) {
+    const std::optional<uint32_t> owner = platform::owner_if_unreadable(path);
+    if (!owner || access != Access::read) throw;
+    fail(error.code(), path, "cannot open: Permission denied; only user ", *owner,
+         " or root can give this log the main ",
+         "file's rights, so have one of them open the database, or close every handle");
+  }
+}
+
 }  // namespace
 
 File create_log(const File& main, const FileHeader& header, uint32_t& suffix) {
@@ -129,7 +148,7 @@ void remove_blank_logs(const File& main, uint32_t own_suffix) {
 File open_named_log(const File& main, const FileHeader& header, Access access) {
   const platform::Path path = log_path(main.path(), header.in_use.log_suffix);
   std::optional<File> log = header.needs_log()
-                                ? File::open(find_log(main.path(), header.in_use.log_suffix), access)
+                                ? open_needed_log(find_log(main.path(), header.in_use.log_suffix), access)
                                 : File::open_found(path, Access::read);
   const bool is_forged = log && may_be_forged(*log, main, header.in_use.log_owner);
   if (!log || (!header.needs_log() && (is_forged || kind_of_log(*log, header) != LogKind::spent)))
@@ -140,7 +159,7 @@ File open_named_log(const File& main, const FileHeader& header, Access access) {
     fail(Errc::read_only, path, "has commits that the main file needs, but it belongs to user ",
          log->status().owner, ", who did not create the log and could have forged them; ", to_trust_a_log);
   }
-  if (log->label() != main.provenance().birthmark) refuse_more_private_log(*log, main);  // see pass_rights_on
+  if (!is_meant_for(*log, main)) refuse_more_private_log(*log, main);
   if (access == Access::read || log->path() == path) return std::move(*log);
   if (!try_restore_log(main.path(), header.in_use.log_suffix)) {
     fail(Errc::read_only, path, "was deleted, and this user cannot put it back; rename ", log->path().name(),

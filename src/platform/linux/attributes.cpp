@@ -73,6 +73,10 @@ uint64_t File::label() const {
   return fgetxattr(checked_descriptor(), label_name, &label, sizeof label) == sizeof label ? label : 0;
 }
 
+bool File::can_have_label() const {
+  return fgetxattr(checked_descriptor(), label_name, nullptr, 0) >= 0 || errno != ENOTSUP;
+}
+
 void File::set_label(uint64_t label) const {
   fsetxattr(checked_descriptor(), label_name, &label, sizeof label, 0);
 }
