@@ -1,0 +1,46 @@
+# Bugs of opens and rights that stay
+
+Models found these. Each was weighed again for 0.7, by reading. No cure below was built, unless its page says so.
+
+## A reader can lock writers out
+
+`rights/reader-locks-writers-out`. Linux gives a shared lock on any byte, and either kind of `flock`, to anyone who may read a file. So a reader can block each exclusive lock on the main file and imitate each shared one,
+and no protocol on that inode can tell a reader from a live handle.
+
+A lock file that readers cannot open would do. But only the main file's inode is common to all who use it. After that file is deleted, or the main file is renamed, linked or mounted alone, a second session would
+start beside the first, and both would write checkpoints. That trades a stop for a loss. The same holds for the drop-in's program that locks its whole data file (`admitted/drop-in-file-lock-hangs`).
+
+## A descriptor outlives a `chmod`
+
+`rights/open-descriptor-outlives-a-chmod`. Linux cannot take a descriptor back. A new log would not help, since the same reader can keep the main file open, and every row reaches that. Likewise a writer that has been shut out
+can still write the main file. Only a new inode shuts them out, which a backup and a restore make.
+
+## A teammate's log misses a grant
+
+`rights/grant-misses-a-departed-teammates-log`. Only root and the log's owner can change its rights, and only root can give a file away. The reader's error now says that, with the cure (`Planted.AReaderWhomTheLogShutsOutIsToldTheCure`).
+
+| cure | why not |
+|---|---|
+| Move a live session to a new log | A flusher that was paused would wake, and confirm commits into the old file |
+| Refuse the owner's commits | Adding a reader would stop the service |
+| Hand the log out at the door | Readers would have to be let in at the door, where they could fill its queue. An onlooker would need a socket, and a member that runs |
+
+## Nobody answers the door
+
+`admitted/paused-holder-keeps-other-users-out` and `admitted/threadless-holder-keeps-other-users-out`. Memory with no name passes to another user only if a holder sends it. The only name that containers share is a file's in the folder,
+and [that lost commits](../real-memory.md). `/dev/shm` would serve other users on one host, but cannot be sealed, and leaks after a crash.
+
+The door is also why `shutil.copytree` reports an error for a crashed database's folder, after it has copied the rest (`everyday/copytree-fails-on-the-door`). A socket with no file does not reach another network namespace.
+
+## A paused first opener of a closed file
+
+`admitted/paused-first-opener-stops-all-opens`. This one has a cure left to try. Ending the opener's memory is not enough. It holds an exclusive lock, which nobody can take from it, and under that it may rewrite the marks and replace the note.
+Neither can be called back. So a reader of a closed file would have to do neither, and offer its memory as a newcomer does, under no exclusive lock. That is a new protocol for opens, and needs the simulator's search first.
+
+## A filter that kills for a child
+
+`admitted/filter-that-kills-for-a-child-ends-a-restore`. A process cannot read its filter, and it may kill for `fchown` or for `clone`. A restore that makes neither call changes the file's owner or group under every filter, Docker's too.
+
+## An empty log stays
+
+A first opener that dies between creating a log under its third name and recording that leaves an empty file, which later closers do not look for. It takes two paused removers first, and only the simulator has shown it.
