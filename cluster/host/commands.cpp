@@ -4,6 +4,7 @@
 
 #include "host/glance.h"
 #include "host/service.h"
+#include "host/succession.h"
 
 namespace wharf::cluster {
 namespace {
@@ -163,12 +164,15 @@ HostReport report_on(const Target& target, double lag_seconds_max) {
 
 std::string promote(const Target& target) {
   if (const auto enrolment = enrolment_of(target)) return promote_through_etcd(target, *enrolment);
-  return carry_out(target, order::promote, promote_host);
+  return carry_out(target, order::promote, [](const Home& home, RealEngine& engine) {
+    if (seeks_quorum(home))
+      throw Refused("this host's relay was given etcd, so it must not confirm commits alone; start that relay first");
+    return promote_host(home, engine);
+  });
 }
 
 std::string demote(const Target& target) {
-  return carry_out(target, order::demote,
-                   [](const Home& /*home*/, RealEngine& engine) { return engine.stop_writers(); });
+  return carry_out(target, order::demote, demote_host);
 }
 
 std::string remove_member(const Target& target, const Name& name) {
@@ -225,7 +229,7 @@ std::string leave_cluster(const Target& target) {
   const Glance glance = glance_at_member(target.database);
   Home home(target.database);
   std::optional<Enrolment> enrolment = enrolment_of(target);
-  if (glance.confirms_alone || is_founder(home, glance.epoch)) enrolment.reset();  // etcd has not listed it
+  if (glance.confirms_alone || is_founder(home, glance.epoch) || was_unseated(home, glance.epoch)) enrolment.reset();  // etcd has not listed it
   if (enrolment) {
     const Record record = enrolment->client().read().record;
     if (!is_reserved(record) && (record.members.size() != 1 || !record.members.contains(enrolment->name)))

@@ -2,6 +2,8 @@
 
 #include <sstream>
 
+#include "host/succession.h"
+
 namespace wharf::cluster {
 namespace {
 
@@ -12,11 +14,25 @@ constexpr const char* unnamed_founder = "-founder";  // until its relay has give
 // Epochs and sessions go on rising, so that no host takes the change for a loss of etcd's data.
 Record alone_after(const Record& old, const Enrolment& enrolment, const Point& last) {
   Record record = Record::found(enrolment.name, enrolment.address, last);
-  record.epoch = std::max(record.epoch, old.epoch + 1);
+  record.epoch = std::max({record.epoch, old.epoch + 1, epoch_by_clock()});
   record.sessions = old.sessions;
   record.removed = old.removed;
   record.removed.erase(enrolment.name);
   return record;
+}
+
+// Whether a host that confirmed alone up to `last` was a later primary than the one that made the record. An only voter has confirmed
+// no commit since then, so it can make way. A founding raises the epoch by one.
+bool supersedes(const Point& last, const Record& record) {
+  return record.voters.size() == 1 && record.removed.empty() &&
+         std::pair(record.epoch - 1, record.opened.number) < last.rank();
+}
+
+void take_over(Record& record, const Enrolment& enrolment, const Point& last) {
+  Record next = alone_after(record, enrolment, last);
+  record.members.erase(unnamed_founder);
+  next.members.merge(record.members);
+  record = next;
 }
 
 }  // namespace
@@ -75,17 +91,19 @@ bool is_reserved(const Record& record) {
 void enrol(const Home& home, const Enrolment& enrolment, Duty duty, const Point& last) {
   Etcd etcd = enrolment.client();
   const Name& name = enrolment.name;
-  if (is_founder(home, last.epoch)) {
-    const std::optional<StoredRecord> stored = etcd.find();
-    if (!stored) {
-      reserve_record(etcd, last);
-    } else if (stored->record.opened != last && stored->record.opened.epoch <= last.epoch) {
-      throw Refused(
-          "this host was a primary by itself, and etcd has another's cluster for its database. To have it "
-          "join that, give it an empty folder");
-    }
+  const bool founds = is_founder(home, last.epoch);
+  if (founds && !etcd.find()) reserve_record(etcd, last);
+  if (founds || was_unseated(home, last.epoch)) {
+    etcd.update([&](Record& record) {
+      if (supersedes(last, record)) take_over(record, enrolment, last);
+      if (record.opened != last && record.opened.epoch <= last.epoch)
+        throw Refused(
+            "this host was a primary by itself, and etcd has another's cluster for its database, which may lack its "
+            "commits. Read from it what you need, and then move its files away to have it join");
+    });
   }
   forget_founder(home);
+  forget_unseated(home);
   etcd.update([&](Record& record) {
     if (is_reserved(record)) {
       if (record.opened != last) throw Refused("the relay of the cluster's first host has not started yet");

@@ -19,14 +19,14 @@ bool may_have_record(const EtcdOptions& etcd, const RelayOptions& options) try {
 
 enum class Purpose { find_quorum, find_twin, found_quorum };
 
-std::optional<Greeting> greet(const RelayOptions& options, const std::string& address, Purpose purpose) {
+std::optional<Greeting> greet(const RelayOptions& options, const std::string& address, Purpose purpose, std::optional<uint64_t> led_epoch = {}) {
   std::signal(SIGPIPE, SIG_IGN);
   const TlsContext tls(read_key_file(options.key_file));
   const Greeting ours{.database = options.database,
                       .page_format = options.page_format,
-                      .from = caller_name,
+                      .from = led_epoch ? options.name : caller_name,
                       .to = the_primary,
-                      .address = options.address};
+                      .address = options.address, .leads = led_epoch.has_value(), .epoch = led_epoch.value_or(0)};
   Dialer dialer;
   std::optional<Connection> connection;
   std::string failure = "it did not greet in time";
@@ -38,6 +38,8 @@ std::optional<Greeting> greet(const RelayOptions& options, const std::string& ad
       } else if (auto socket = dialer.dial(address)) {
         connection.emplace(tls, std::move(*socket), ours);
       }
+    } catch (const ReachedItself&) {
+      return Greeting{.from = options.name};
     } catch (const Refused& refused) {
       failure = refused.what();
       // Commits wait meanwhile, and most hosts of a new cluster are not up yet.
@@ -80,17 +82,16 @@ void check_no_peer_has_a_quorum(const RelayOptions& options) {
   for (const std::string& address : options.join) {
     const std::optional<Greeting> theirs = greet_other(options, address, Purpose::found_quorum);
     if (theirs && !theirs->etcd.empty())
-      throw Refused(
-          "'" + theirs->from +
-          "' is in a quorum of this database, which etcd does not list; if that has ended, stop its relay");
+      throw Refused(is_in_unlisted_quorum(theirs->from));
   }
 }
 
-bool finds_later_primary(const RelayOptions& options, uint64_t own_epoch) {
-  return std::ranges::any_of(options.join, [&](const std::string& address) {
-    const std::optional<Greeting> theirs = greet_other(options, address, Purpose::found_quorum);
-    return theirs && (theirs->leads || theirs->epoch > own_epoch);
-  });
+std::optional<Greeting> greet_as_primary(const RelayOptions& options, const std::string& address, uint64_t epoch) {
+  return greet(options, address, Purpose::found_quorum, epoch);
+}
+
+std::string is_in_unlisted_quorum(const Name& peer) {
+  return "'" + peer + "' is in a quorum of this database, which etcd does not list; if that has ended, stop its relay";
 }
 
 bool finds_quorum(const RelayOptions& options) {

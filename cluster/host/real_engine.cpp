@@ -114,11 +114,13 @@ double RealEngine::share_received() const {
   return static_cast<double>(receiver_->next()) / receiver_->source().page_count;
 }
 
-// This host may have missed any number of promotions, or have forgotten an earlier cluster. Only a clock can put it after those.
+// A host may have missed any number of promotions, or have forgotten an earlier cluster. Only a clock can put it after those.
+uint64_t epoch_by_clock() {
+  return static_cast<uint64_t>(std::max<int64_t>(platform::file_time_now() / platform::millisecond, 0));
+}
+
 void RealEngine::begin_own_epoch() {
-  const auto milliseconds =
-      static_cast<uint64_t>(std::max<int64_t>(platform::file_time_now() / platform::millisecond, 0));
-  const uint64_t epoch = std::max(replica_.value().last().epoch + 1, milliseconds);
+  const uint64_t epoch = std::max(replica_.value().last().epoch + 1, epoch_by_clock());
   replica_->begin_epoch(epoch, replica::Confirming::alone);
 }
 
@@ -134,10 +136,14 @@ void RealEngine::leave() {
   replica_.value().leave();
 }
 
-std::string RealEngine::promote() {
+void RealEngine::check_may_lead() const {
   if (!has_history())
     fail(Errc::invalid_argument, path_, "has no whole copy, so it cannot become the primary");
-  const bool was_primary = replica_->confirms_alone();
+}
+
+std::string RealEngine::promote() {
+  check_may_lead();
+  const bool was_primary = replica_.value().confirms_alone();
   const replica::Place last = replica_->last();
   receiver().discard();
   receiver_.reset();
@@ -157,7 +163,17 @@ std::string RealEngine::stop_writers() {
   is_draining_ = true;
   replica_.value().allow_writes(false);
   confirm_all();
+  return as_a_standby();
+}
+
+std::string RealEngine::as_a_standby() const {
   return concat("This host is a standby now, with the commits up to ", stream_end(), ".");
+}
+
+void RealEngine::suspend() {
+  allow_writes(false);
+  hold_writes();
+  confirm_all();
 }
 
 // Where standbys may lag, they are sent only what is confirmed.

@@ -55,11 +55,16 @@ class RealEngine final : public Engine {
   // The operator's changes, for a cluster whose standbys may lag. They throw Error, and any text is for the operator.
   void found();
   void leave();
+  void check_may_lead() const;
   std::string promote();
   // Stops the writers for good. The protocol goes on leading until `stop_leading`, so that it can send the last commits.
   std::string stop_writers();
   uint64_t stream_end() const { return replica_.value().last().number; }
   void stop_leading() { is_draining_ = false; }
+  std::string as_a_standby() const;
+  // The first durably makes a primary a standby whose writers wait. The second takes that back, in the same epoch.
+  void suspend();
+  void resume() { replica_.value().confirm_alone_again(); }
 
   Point last() const override;
   uint64_t durable() const override { return has_history() ? replica_->durable() : 0; }
@@ -117,6 +122,9 @@ class RealEngine final : public Engine {
   std::function<void()> ring_;
   CopyServer::Log log_;
 };
+
+// The least that an epoch may be, if the operator begins it now.
+uint64_t epoch_by_clock();
 
 // What two hosts must share to use each other's pages and commits.
 std::string page_format();

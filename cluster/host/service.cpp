@@ -7,6 +7,7 @@
 #include "host/glance.h"
 #include "host/inquiry.h"
 #include "host/rights.h"
+#include "host/succession.h"
 
 namespace wharf::cluster {
 namespace {
@@ -18,7 +19,6 @@ constexpr Time watch_nap = std::chrono::milliseconds(100);
 constexpr Time lagging_batch_gap = std::chrono::milliseconds(1);
 constexpr Time enrol_gap = std::chrono::milliseconds(500);
 constexpr Time rival_patience = std::chrono::seconds(3);
-constexpr const char* predecessor_file_name = "predecessor";
 
 RelayOptions options_for_database(RelayOptions options, const std::string& database) {
   options.database = database;
@@ -73,11 +73,6 @@ Settings settings_for(Time silence, bool has_etcd) {
           .window_bytes = 8 << 20};
 }
 
-std::string promote_host(const Home& home, RealEngine& engine) {
-  if (!engine.allows_writes()) home.replace(predecessor_file_name, std::to_string(engine.last().epoch));
-  return engine.promote();
-}
-
 Service::Service(ServiceOptions options)
     : options_(std::move(options)),
       home_(locked_home(options_)),
@@ -98,30 +93,23 @@ Service::Service(ServiceOptions options)
     etcd.certificate_file = saved->etcd.certificate_file;
     etcd.key_file = saved->etcd.key_file;
   }
-  if (!etcd.endpoints.empty() && (saved || engine_.has_quorum() || may_enter_quorum())) {
-    if (engine_.allows_writes()) note_founder(home_, engine_.last().epoch);
+  if (etcd.endpoints.empty()) {
+    if (!engine_.has_quorum()) stop_seeking_quorum(home_, engine_, options_.relay.log);
+  } else if (saved || engine_.has_quorum()) {
+    const uint64_t epoch = engine_.last().epoch;
+    if (engine_.allows_writes() && !was_unseated(home_, epoch)) note_founder(home_, epoch);  // `init` was cut short
     take_up_etcd(etcd.endpoints, engine_.database_id());
+  } else {
+    founding_.emplace(home_, engine_, options_for_database(options_.relay, {}), options_.duty);
+    relay_.step();  // so that its first greeting has its role
   }
   if (engine_.has_quorum()) relay_.await_etcd();  // of which a member tells it, if its home was lost
   engine_.start_ringing([this] { relay_.ring(); }, [this](const std::string& line) { relay_.log(line); });
 }
 
-// That step cannot be undone, so etcd must have answered first. A standby that stays out is invited once there is a quorum.
-bool Service::may_enter_quorum() {
-  const RelayOptions own = options_for_database(options_.relay, engine_.database_id());
-  Etcd etcd(own.etcd, own.database);  // which checks the URLs
-  if (!engine_.has_database()) return false;
-  if (etcd.find()) return true;
-  if (engine_.allows_writes() && finds_later_primary(own, engine_.last().epoch))
-    step_down("another host has been promoted, so this one founds no quorum.");
-  if (!engine_.allows_writes())
-    own.log("etcd has no quorum of this database yet, so this standby may lag until it has");
-  return engine_.allows_writes();
-}
-
 void Service::step_down(const std::string& cause) {
   const ScopeExit stop([&]() noexcept { engine_.stop_leading(); });
-  options_.relay.log(cause + " " + engine_.stop_writers());
+  options_.relay.log(cause + " " + demote_host(home_, engine_));
 }
 
 void Service::take_up_etcd(const std::vector<std::string>& endpoints, const std::string& database) {
@@ -131,6 +119,7 @@ void Service::take_up_etcd(const std::vector<std::string>& endpoints, const std:
   enrolment.write(home_);
   if (!database.empty()) engine_.join_quorum(database);
   enrolment_ = std::move(enrolment);
+  founding_.reset();
   relay_.await_etcd();
   relay_.set_database(database);
 }
@@ -138,6 +127,10 @@ void Service::take_up_etcd(const std::vector<std::string>& endpoints, const std:
 // It waits for etcd, but the relay has no link until then.
 void Service::enrol_if_due(Time now) {
   if (relay_.record() != nullptr) return;
+  if (founding_ && engine_.has_database()) {
+    if (!founding_->tend(now)) return;
+    take_up_etcd({}, engine_.database_id());
+  }
   const bool knows_all = enrolment_ && !enrolment_->database.empty();
   if (const auto invitation = relay_.take_invitation(); invitation && !knows_all)
     take_up_etcd(etcd_urls_of(*invitation), invitation->database);
@@ -162,6 +155,7 @@ void Service::yield_to_a_later_primary() {
   if (!rival || !engine_.allows_writes()) return;
   if (shows_quorum(options_for_database(options_.relay, engine_.database_id()), *rival)) {
     options_.relay.log("'" + rival->from + "' is in a quorum of this database, so this host joins that");
+    note_unseated(home_, engine_.last().epoch);
     return take_up_etcd(etcd_urls_of(*rival), engine_.database_id());
   }
   if (!rival->etcd.empty())
@@ -176,8 +170,14 @@ bool Service::outranks(const Greeting& rival) {
   if (now - std::exchange(rival_seen_at_, now) > rival_patience) rival_met_at_ = now;
   const uint64_t epoch = engine_.last().epoch;
   if (rival.epoch > epoch) return false;
-  if (rival.epoch < epoch && home_.read(predecessor_file_name) == std::to_string(rival.epoch)) return true;
+  if (has_succeeded(home_, epoch, rival.epoch)) return true;
   return now >= is_new_until_ && (rival.epoch < epoch || now - rival_met_at_ < rival_patience);
+}
+
+void Service::tend_epochs() {
+  if (engine_.has_quorum()) return;
+  const uint64_t epoch = engine_.last().epoch;
+  if (std::exchange(noted_epoch_, epoch) != epoch) note_epoch(home_, epoch);
 }
 
 void Service::tend_rights() {
@@ -223,6 +223,7 @@ void Service::run() {
     put_up_with([&] { desk_.serve(std::bind_front(&Service::answer, this), now); });
     put_up_with([&] { enrol_if_due(now); });
     put_up_with([&] { yield_to_a_later_primary(); });
+    put_up_with([&] { tend_epochs(); });
     put_up_with([&] { spare_.tend(relay_, now); });
     // Otherwise the two would keep ending each other's sessions.
     if (const auto other =
@@ -277,6 +278,7 @@ HostReport Service::report() {
   observer_.list_weaknesses(observer_.condition(mode_, probe_.failure()), report);
   if (!last_trouble_.empty() && steady_now() - trouble_at_ < trouble_lasts)
     report.problems.push_back(last_trouble_);
+  if (founding_) report.problems.push_back(founding_->problem());
   if (enrolment_ && relay_.record() == nullptr)
     report.problems.emplace_back("etcd has not listed this host yet");
   if (const std::vector<PageId> damaged = engine_.damaged_pages(); !damaged.empty()) {
@@ -301,6 +303,11 @@ std::string Service::answer(const std::string& request, bool is_trusted) try {
   if (status.role == Role::standby && steady_now() - status.heard_at < options_.silence)
     throw Refused("the primary '" + status.primary +
                   "' is still there; run `wharf cluster demote` on it first");
+  if (founding_) {
+    founding_->force();
+    put_up_with([&] { take_up_etcd({}, engine_.database_id()); });  // or else once it finds the record
+    return order::done + std::string("This host has founded the quorum, and takes commits once a second host has joined.");
+  }
   std::string text = order::done + promote_host(home_, engine_);
   is_new_until_ = {};
   try {
@@ -319,7 +326,7 @@ std::string Service::answer(const std::string& request, bool is_trusted) try {
 
 std::string Service::demote() {
   const ScopeExit stop([&]() noexcept { engine_.stop_leading(); });
-  std::string text = engine_.stop_writers();
+  std::string text = demote_host(home_, engine_);
   const auto has_all = [&](const auto& each) { return each.second.synced >= engine_.stream_end(); };
   const auto is_done = [&](const auto& each) { return has_all(each) || each.second.has_parted; };
   const Time deadline = steady_now() + drain_max;

@@ -4,6 +4,7 @@
 #include "host/desk.h"
 #include "host/disk_probe.h"
 #include "host/enrolment.h"
+#include "host/founding.h"
 #include "host/observer.h"
 #include "host/spare_process.h"
 
@@ -19,9 +20,6 @@ struct ServiceOptions {
 
 Settings settings_for(Time silence, bool has_etcd);
 
-// Makes the host the primary of standbys that may lag, and notes whose place it takes.
-std::string promote_host(const Home& home, RealEngine& engine);
-
 class Service {
  public:
   // Throws Refused or Error.
@@ -35,12 +33,12 @@ class Service {
 
  private:
   void watch(const std::stop_token& stop);
-  bool may_enter_quorum();
   void step_down(const std::string& cause);
   void take_up_etcd(const std::vector<std::string>& endpoints, const std::string& database);
   void enrol_if_due(Time now);
   void yield_to_a_later_primary();
   bool outranks(const Greeting& rival);
+  void tend_epochs();
   void tend_rights();
   void tend_marks(Time now);
   std::string answer(const std::string& request, bool is_trusted);
@@ -57,9 +55,11 @@ class Service {
   Observer observer_;
   SpareProcess spare_;
   DiskProbe probe_{home_};
+  std::optional<Founding> founding_;  // if the relay was given etcd, until the host is in a quorum
   uint32_t mode_ = 0;           // as in Condition
   std::mutex mutex_;            // for all of this object, while `run` runs
   std::exception_ptr failure_;  // of the thread that watches the engine
+  uint64_t noted_epoch_ = 0;
   Time enrol_at_{};
   Time is_new_until_ = steady_now() + std::chrono::seconds(10);  // or until this relay promotes its host
   Time rival_met_at_{};

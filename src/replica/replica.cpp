@@ -304,6 +304,13 @@ bool Replica::confirms_alone() const {
   return !awaits_relay(parts_->region);
 }
 
+void Replica::confirm_alone_again() {
+  parts_->require(!has_quorum() && !is_copying(), "is no longer the primary that it was");
+  if (confirms_alone()) return;
+  parts_->recorder.change_durably([](NodeRecord& node) { node.settings.flags |= NodeSettings::confirms_alone; });
+  Bell(parts_->node.role_bell).ring();
+}
+
 void Replica::join_quorum() {
   allow_writes(false);
   if (has_quorum()) return;

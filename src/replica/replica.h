@@ -108,6 +108,8 @@ class Replica {
   void hold_writes();
   bool takes_writes() const;
   bool confirms_alone() const;
+  // For a primary that confirmed alone until its writes were forbidden, and has followed nobody since. It waits for a sync.
+  void confirm_alone_again();
   // Forbids writes, and makes plain snapshots ask the relay for the latest commit, until the next promotion. It waits for a sync.
   void join_quorum();
   bool has_quorum() const;

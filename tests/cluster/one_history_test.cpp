@@ -240,22 +240,9 @@ TEST_F(OneHistory, APrimaryThatWasReplacedFoundsNoQuorum) {
   await("a promotion", [&] { return b_.command({"promote", "--accept-loss"}).status == 0; });
   a_.relay_options.insert(a_.relay_options.end(), {"--etcd", etcd_.emplace().options().endpoints.front()});
   a_.start();
-  a_.await_status(0, "primary   b");
-}
-
-TEST_F(OneHistory, AnEtcdThatHasNoQuorumOrGivesNoAnswerChangesNoHost) {
-  a_.expect_command({"init", "--lagging", "--key-out", key_}, 0, "");
-  start_all("following");
-  const Words option{"--etcd", etcd_.emplace().options().endpoints.front()};
-  b_.stop();
-  b_.relay_options.insert(b_.relay_options.end(), option.begin(), option.end());
-  b_.start();
-  b_.await_status(0, "following");
-  etcd_->kill();
-  a_.stop();
-  a_.relay_options = option;
-  EXPECT_THAT(a_.run_relay().output, HasSubstr("etcd at"));
-  EXPECT_EQ(error_of_a_write(a_), std::nullopt);
+  a_.await_status(1, "primary   b");
+  a_.await_status(1, "following");
+  a_.await_status(1, "start the primary's relay with --etcd");
 }
 
 TEST_F(OneHistory, TheMarkOfAnEmptiedFoldersOwnerCountsForOtherUsers) {

@@ -1,0 +1,59 @@
+#include "host/succession.h"
+
+#include <iterator>
+#include <sstream>
+
+namespace wharf::cluster {
+namespace {
+
+constexpr const char* epochs_file_name = "epochs";
+constexpr const char* unseated_file_name = "unseated";
+constexpr size_t epochs_max = 200;
+
+std::vector<uint64_t> noted_epochs(const Home& home) {
+  std::istringstream lines(home.read(epochs_file_name).value_or(""));
+  return {std::istream_iterator<uint64_t>(lines), {}};
+}
+
+}  // namespace
+
+std::string promote_host(const Home& home, RealEngine& engine) {
+  note_epoch(home, engine.last().epoch);
+  return engine.promote();
+}
+
+std::string demote_host(const Home& home, RealEngine& engine) {
+  const bool is_held = !engine.allows_writes() && !engine.has_quorum() && was_unseated(home, engine.last().epoch);
+  if (!engine.has_quorum()) forget_unseated(home);
+  if (!is_held) return engine.stop_writers();
+  engine.allow_writes(false);
+  return engine.as_a_standby();
+}
+
+void note_epoch(const Home& home, uint64_t epoch) {
+  std::vector<uint64_t> epochs = noted_epochs(home);
+  if (epoch == 0 || std::ranges::count(epochs, epoch) != 0) return;
+  if (epochs.size() >= epochs_max) epochs.erase(epochs.begin());
+  epochs.push_back(epoch);
+  std::string lines;
+  for (const uint64_t each : epochs) lines += std::to_string(each) + "\n";
+  home.replace(epochs_file_name, lines);
+}
+
+bool has_succeeded(const Home& home, uint64_t own_epoch, uint64_t other_epoch) {
+  return other_epoch < own_epoch && std::ranges::count(noted_epochs(home), other_epoch) != 0;
+}
+
+void note_unseated(const Home& home, uint64_t own_epoch) {
+  home.replace(unseated_file_name, std::to_string(own_epoch));
+}
+
+bool was_unseated(const Home& home, uint64_t last_epoch) {
+  return home.read(unseated_file_name) == std::to_string(last_epoch);
+}
+
+void forget_unseated(const Home& home) {
+  home.remove(unseated_file_name);
+}
+
+}  // namespace wharf::cluster

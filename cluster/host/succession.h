@@ -1,0 +1,23 @@
+// How the primary of lagging standbys changes, and what a host notes of that. Everything here throws Refused or Error.
+#pragma once
+
+#include "host/home.h"
+#include "host/real_engine.h"
+
+namespace wharf::cluster {
+
+// Their text is for the operator.
+std::string promote_host(const Home& home, RealEngine& engine);
+std::string demote_host(const Home& home, RealEngine& engine);
+
+// Notes an epoch that this host has followed or led.
+void note_epoch(const Home& home, uint64_t epoch);
+// Whether this host's epoch began after that one, whatever the clocks said.
+bool has_succeeded(const Home& home, uint64_t own_epoch, uint64_t other_epoch);
+
+// A primary is *unseated* when it stops confirming alone for a quorum's sake. Its files then no longer show that it was one.
+void note_unseated(const Home& home, uint64_t own_epoch);
+bool was_unseated(const Home& home, uint64_t last_epoch);
+void forget_unseated(const Home& home);
+
+}  // namespace wharf::cluster

@@ -1,0 +1,156 @@
+// Lagging standbys are given a quorum, with the relays started in every order.
+#include "fleet.h"
+#include "refusals.h"
+
+namespace wharf::cluster::test {
+namespace {
+
+class Founding : public testing::Test {
+ protected:
+  Founding() {
+    create_small(a_.path()).table("first");
+    a_.expect_command({"init", "--lagging", "--key-out", key_}, 0, "");
+    for (Site* host : {&a_, &b_, &c_}) start(*host);
+    for (Site* host : {&c_, &b_, &a_}) host->await_status(0, "following");
+  }
+
+  void start(Site& host, Words options = {}) {
+    options.insert(options.end(), {"--join", a_.address() + "," + b_.address() + "," + c_.address()});
+    host.relay_options = options;
+    host.start();
+  }
+  void start_with_etcd(Site& host) { start(host, {"--etcd", etcd_.options().endpoints.front()}); }
+  void stop_all() {
+    for (Site* host : {&a_, &b_, &c_}) host->stop();
+  }
+  // With every relay stopped, so that only b knows.
+  void replace_a_by_b() {
+    stop_all();
+    b_.expect_command({"promote", "--accept-loss"}, 0, "");
+    b_.open().table("second");
+  }
+  static bool commits(const Site& host) {
+    return run({WHARF_COMMAND, "put", host.path(), "first", "k", "v", "--timeout", "0.5"}).status == 0;
+  }
+  static void expect_both_tables(Site& host, int status, const std::string& voters) {
+    host.await_status(status, "voters    " + voters);
+    EXPECT_EQ(host.open().snapshot().table_names(), (Words{"first", "second"}));
+  }
+
+  EtcdServer etcd_;
+  wharf::test::TempDir directory_;
+  std::string key_ = directory_.file("key");
+  Site a_{"a", key_};
+  Site b_{"b", key_};
+  Site c_{"c", key_};
+};
+
+TEST_F(Founding, APromotedPrimaryOustsTheOneThatItReplaced) {
+  replace_a_by_b();
+  start(a_);
+  a_.await_log("listens on", 2);
+  start_with_etcd(b_);
+  start(c_);
+  expect_both_tables(a_, 0, "a, b, c");
+}
+
+TEST_F(Founding, APrimaryOustsOneFromTwoPromotionsAgo) {
+  replace_a_by_b();
+  b_.expect_command({"demote"}, 0, "");
+  b_.expect_command({"promote", "--accept-loss"}, 0, "");
+  for (Site* host : {&a_, &b_}) start(*host);
+  a_.await_status(0, "primary   b");
+}
+
+TEST_F(Founding, AReplacedPrimaryThatStartsFirstWaitsForTheOthers) {
+  replace_a_by_b();
+  for (Site* host : {&a_, &c_}) start_with_etcd(*host);
+  a_.await_status(1, b_.address() + " does not answer");
+  EXPECT_FALSE(commits(a_));
+  start_with_etcd(b_);
+  expect_both_tables(a_, 0, "a, b, c");
+}
+
+TEST_F(Founding, ALaterPrimaryTakesOverAQuorumThatHasConfirmedNothing) {
+  replace_a_by_b();
+  std::filesystem::remove_all(a_.home());  // so that it knows of nobody to ask
+  a_.relay_options = {"--etcd", etcd_.options().endpoints.front()};
+  a_.start();
+  a_.await_status(1, "this host is the only voter");
+  start(b_);
+  b_.await_status(1, "voters    b");
+  start(c_);
+  expect_both_tables(c_, 1, "b, c");
+}
+
+TEST_F(Founding, NothingIsConfirmedWhileEtcdIsAwayThoughTheRelayRestarts) {
+  etcd_.kill();
+  for (int start = 0; start < 2; ++start) {
+    a_.kill();
+    start_with_etcd(a_);
+    a_.await_status(1, "etcd at");
+    EXPECT_FALSE(commits(a_));
+  }
+  a_.kill();
+  EXPECT_FALSE(commits(a_));
+  start_with_etcd(a_);
+  etcd_.start();
+  a_.await_status(0, "voters    a, b, c");
+}
+
+TEST_F(Founding, RelaysThatAreStartedWithoutEtcdAgainGoOnAsBefore) {
+  const uint64_t epoch = a_.open().role().epoch;
+  etcd_.kill();
+  for (Site* host : {&b_, &a_}) {
+    host->stop();
+    start_with_etcd(*host);
+    host->await_status(1, "etcd at");
+    host->stop();
+    start(*host);
+    host->await_status(0, "following");
+  }
+  EXPECT_EQ(a_.open().role().epoch, epoch);
+  a_.open().table("second");
+  EXPECT_TRUE(b_.open().snapshot().find_table("second"));
+  a_.kill();
+  a_.open().table("third");
+}
+
+TEST_F(Founding, AStandbyThatWasGivenEtcdIsPromotedIntoAQuorum) {
+  b_.stop();
+  start_with_etcd(b_);
+  b_.await_status(1, "start the primary's relay with --etcd");
+  b_.await_status(1, "following");
+  stop_all();
+  b_.expect_command({"promote", "--accept-loss"}, 2, "was given etcd");
+  start_with_etcd(b_);
+  b_.await_status(1, "start the primary's relay with --etcd");
+  b_.expect_command({"promote", "--accept-loss"}, 0, "once a second host");
+  b_.await_status(1, "this host is the only voter");
+  EXPECT_FALSE(commits(b_));
+  for (Site* host : {&a_, &c_}) start(*host);
+  b_.await_status(0, "voters    a, b, c");
+}
+
+TEST_F(Founding, APromotionSparesThePrimaryTheWaitForALostHost) {
+  stop_all();
+  a_.open().table("second");
+  for (Site* host : {&a_, &b_}) start_with_etcd(*host);
+  a_.await_status(1, c_.address() + " does not answer");
+  a_.expect_command({"promote", "--accept-loss"}, 0, "once a second host");
+  expect_both_tables(b_, 1, "a, b");
+}
+
+TEST_F(Founding, APrimaryThatIsDemotedWhileItWaitsStaysAStandby) {
+  stop_all();
+  start_with_etcd(a_);
+  a_.await_status(1, "does not answer");
+  a_.expect_command({"demote"}, 0, "is a standby now");
+  a_.stop();
+  start(a_);
+  a_.await_log("listens on", 3);
+  EXPECT_FALSE(commits(a_));
+}
+
+}  // namespace
+}  // namespace wharf::cluster::test
