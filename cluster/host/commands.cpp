@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "files/quorum_file.h"
 #include "host/glance.h"
 #include "host/service.h"
 #include "host/succession.h"
@@ -166,7 +167,8 @@ std::string promote(const Target& target) {
   if (const auto enrolment = enrolment_of(target)) return promote_through_etcd(target, *enrolment);
   return carry_out(target, order::promote, [](const Home& home, RealEngine& engine) {
     if (seeks_quorum(home))
-      throw Refused("this host's relay was given etcd, so it must not confirm commits alone; start that relay first");
+      throw Refused(
+          "this host's relay was given etcd, so it must not confirm commits alone; start that relay first");
     return promote_host(home, engine);
   });
 }
@@ -176,12 +178,16 @@ std::string demote(const Target& target) {
 }
 
 std::string remove_member(const Target& target, const Name& name) {
-  if (enrolment_of(target)) {
-    Etcd etcd = etcd_of(target);
-    etcd.update([&](Record& record) { record.remove(name); });
+  if (const auto enrolment = enrolment_of(target)) {
+    Etcd etcd = enrolment->client();
+    etcd.update([&](Record& record) {
+      record.remove(name);
+      note_removal(*enrolment, name);
+    });
     if (!await_record(target, etcd, [&](const Record& record) { return !record.members.contains(name); }))
       fail(Errc::busy, target.database.string(), "'", name,
            "' is marked to leave, and will once the others have a quorum");
+    if (name == enrolment->name) remove_outer_marks(target.database.string(), nullptr);
     return "'" + name + "' has left the cluster. Stop its relay." +
            (etcd.read().record.voters.size() > 1
                 ? ""
@@ -229,7 +235,8 @@ std::string leave_cluster(const Target& target) {
   const Glance glance = glance_at_member(target.database);
   Home home(target.database);
   std::optional<Enrolment> enrolment = enrolment_of(target);
-  if (glance.confirms_alone || is_founder(home, glance.epoch) || was_unseated(home, glance.epoch)) enrolment.reset();  // etcd has not listed it
+  if (glance.confirms_alone || is_founder(home, glance.epoch) || was_unseated(home, glance.epoch))
+    enrolment.reset();  // etcd has not listed it
   if (enrolment) {
     const Record record = enrolment->client().read().record;
     if (!is_reserved(record) && (record.members.size() != 1 || !record.members.contains(enrolment->name)))

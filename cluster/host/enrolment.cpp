@@ -11,21 +11,28 @@ constexpr const char* file_name = "etcd";
 constexpr const char* founder_file_name = "founder";
 constexpr const char* unnamed_founder = "-founder";  // until its relay has given it a name
 
+// The removed hosts are the members of a record of their own, since release 0.6 refuses one with a field that it does not know.
+Etcd removals_of(const Enrolment& enrolment) {
+  return {enrolment.etcd, enrolment.database + "/removed"};
+}
+
+bool is_listed_in(Etcd etcd, const Name& name) {
+  const std::optional<StoredRecord> stored = etcd.find();
+  return stored && stored->record.members.contains(name);
+}
+
 // Epochs and sessions go on rising, so that no host takes the change for a loss of etcd's data.
 Record alone_after(const Record& old, const Enrolment& enrolment, const Point& last) {
   Record record = Record::found(enrolment.name, enrolment.address, last);
   record.epoch = std::max({record.epoch, old.epoch + 1, epoch_by_clock()});
   record.sessions = old.sessions;
-  record.removed = old.removed;
-  record.removed.erase(enrolment.name);
   return record;
 }
 
-// Whether a host that confirmed alone up to `last` was a later primary than the one that made the record. An only voter has confirmed
-// no commit since then, so it can make way. A founding raises the epoch by one.
+// Whether a host that confirmed alone up to `last` was a later primary than the one that made the record. Unless others were removed,
+// an only voter has confirmed no commit since then, and so can make way. A founding raises the epoch by one.
 bool supersedes(const Point& last, const Record& record) {
-  return record.voters.size() == 1 && record.removed.empty() &&
-         std::pair(record.epoch - 1, record.opened.number) < last.rank();
+  return record.voters.size() == 1 && std::pair(record.epoch - 1, record.opened.number) < last.rank();
 }
 
 void take_over(Record& record, const Enrolment& enrolment, const Point& last) {
@@ -95,10 +102,11 @@ void enrol(const Home& home, const Enrolment& enrolment, Duty duty, const Point&
   if (founds && !etcd.find()) reserve_record(etcd, last);
   if (founds || was_unseated(home, last.epoch)) {
     etcd.update([&](Record& record) {
-      if (supersedes(last, record)) take_over(record, enrolment, last);
+      if (supersedes(last, record) && !removals_of(enrolment).find()) take_over(record, enrolment, last);
       if (record.opened != last && record.opened.epoch <= last.epoch)
         throw Refused(
-            "this host was a primary by itself, and etcd has another's cluster for its database, which may lack its "
+            "this host was a primary by itself, and etcd has another's cluster for its database, which may "
+            "lack its "
             "commits. Read from it what you need, and then move its files away to have it join");
     });
   }
@@ -113,12 +121,27 @@ void enrol(const Home& home, const Enrolment& enrolment, Duty duty, const Point&
       record.sessions = sessions;
     } else if (record.members.contains(name)) {
       record.move(name, enrolment.address, duty);
-    } else if (record.removed.contains(name) && last != Point()) {
-      throw Refused("'" + name + "' was removed from the cluster. To add it again, give it an empty folder");
     } else {
+      if (is_listed_in(removals_of(enrolment), name)) {
+        if (last != Point())
+          throw Refused("'" + name +
+                        "' was removed from the cluster. To add it again, give it an empty folder");
+        removals_of(enrolment).update([&](Record& removals) { removals.members.erase(name); });
+      }
       record.add(name, enrolment.address, duty);
     }
   });
+}
+
+void note_removal(const Enrolment& enrolment, const Name& name) {
+  Etcd etcd = removals_of(enrolment);
+  if (!etcd.find()) reserve_record(etcd, {});
+  etcd.update([&](Record& removals) { removals.members.try_emplace(name); });
+}
+
+bool was_removed(const Enrolment& enrolment) {
+  return is_listed_in(removals_of(enrolment), enrolment.name) &&
+         !is_listed_in(enrolment.client(), enrolment.name);
 }
 
 void seize(const Enrolment& enrolment, uint64_t last_epoch) {

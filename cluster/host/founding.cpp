@@ -72,7 +72,8 @@ void Founding::yield_if_replaced(const Answers& answers) {
   for (const auto& [address, theirs] : answers.peers) {
     if (!theirs || !is_candidate()) continue;
     if (theirs->epoch > epoch || (theirs->leads && !has_succeeded(home_, epoch, theirs->epoch))) {
-      options_.log(printable("'" + theirs->from + "' shows another primary, which may have been promoted later. " +
+      options_.log(printable("'" + theirs->from +
+                             "' shows another primary, which may have been promoted later. " +
                              demote_host(home_, engine_)));
     }
   }

@@ -19,14 +19,17 @@ bool may_have_record(const EtcdOptions& etcd, const RelayOptions& options) try {
 
 enum class Purpose { find_quorum, find_twin, found_quorum };
 
-std::optional<Greeting> greet(const RelayOptions& options, const std::string& address, Purpose purpose, std::optional<uint64_t> led_epoch = {}) {
+std::optional<Greeting> greet(const RelayOptions& options, const std::string& address, Purpose purpose,
+                              std::optional<uint64_t> led_epoch = {}) {
   std::signal(SIGPIPE, SIG_IGN);
   const TlsContext tls(read_key_file(options.key_file));
   const Greeting ours{.database = options.database,
                       .page_format = options.page_format,
                       .from = led_epoch ? options.name : caller_name,
                       .to = the_primary,
-                      .address = options.address, .leads = led_epoch.has_value(), .epoch = led_epoch.value_or(0)};
+                      .address = options.address,
+                      .leads = led_epoch.has_value(),
+                      .epoch = led_epoch.value_or(0)};
   Dialer dialer;
   std::optional<Connection> connection;
   std::string failure = "it did not greet in time";
@@ -81,17 +84,18 @@ bool finds_twin(const RelayOptions& options, const std::string& address) {
 void check_no_peer_has_a_quorum(const RelayOptions& options) {
   for (const std::string& address : options.join) {
     const std::optional<Greeting> theirs = greet_other(options, address, Purpose::found_quorum);
-    if (theirs && !theirs->etcd.empty())
-      throw Refused(is_in_unlisted_quorum(theirs->from));
+    if (theirs && !theirs->etcd.empty()) throw Refused(is_in_unlisted_quorum(theirs->from));
   }
 }
 
-std::optional<Greeting> greet_as_primary(const RelayOptions& options, const std::string& address, uint64_t epoch) {
+std::optional<Greeting> greet_as_primary(const RelayOptions& options, const std::string& address,
+                                         uint64_t epoch) {
   return greet(options, address, Purpose::found_quorum, epoch);
 }
 
 std::string is_in_unlisted_quorum(const Name& peer) {
-  return "'" + peer + "' is in a quorum of this database, which etcd does not list; if that has ended, stop its relay";
+  return "'" + peer +
+         "' is in a quorum of this database, which etcd does not list; if that has ended, stop its relay";
 }
 
 bool finds_quorum(const RelayOptions& options) {

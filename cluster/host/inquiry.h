@@ -18,7 +18,8 @@ void check_no_peer_has_a_quorum(const RelayOptions& options);
 // Whether a relay with this one's name answers at another address. Throws Refused if one there has another key.
 bool finds_twin(const RelayOptions& options, const std::string& address);
 // The peer takes this host for a primary of that epoch, and steps down if it is an earlier one. None if it does not answer.
-std::optional<Greeting> greet_as_primary(const RelayOptions& options, const std::string& address, uint64_t epoch);
+std::optional<Greeting> greet_as_primary(const RelayOptions& options, const std::string& address,
+                                         uint64_t epoch);
 std::string is_in_unlisted_quorum(const Name& peer);  // for the operator
 
 }  // namespace wharf::cluster

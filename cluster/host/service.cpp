@@ -97,7 +97,8 @@ Service::Service(ServiceOptions options)
     if (!engine_.has_quorum()) stop_seeking_quorum(home_, engine_, options_.relay.log);
   } else if (saved || engine_.has_quorum()) {
     const uint64_t epoch = engine_.last().epoch;
-    if (engine_.allows_writes() && !was_unseated(home_, epoch)) note_founder(home_, epoch);  // `init` was cut short
+    if (engine_.allows_writes() && !was_unseated(home_, epoch))
+      note_founder(home_, epoch);  // `init` was cut short
     take_up_etcd(etcd.endpoints, engine_.database_id());
   } else {
     founding_.emplace(home_, engine_, options_for_database(options_.relay, {}), options_.duty);
@@ -187,12 +188,22 @@ void Service::tend_rights() {
   desk_.open_to(readers);
 }
 
+bool Service::unmark_if_removed() {
+  if (!enrolment_ || !engine_.has_database()) return false;
+  Enrolment hasty = *enrolment_;
+  hasty.etcd.timeout = std::chrono::seconds(1);
+  if (!was_removed(hasty)) return false;
+  remove_outer_marks(home_.database().string(), &engine_.pager().files().main());
+  return true;
+}
+
 // They are written again and again, since old files are cleared from /var/tmp.
 void Service::tend_marks(Time now) {
   if (!engine_.has_database()) return;
-  if (const Record* record = relay_.record();
-      record != nullptr && record->removed.contains(options_.relay.name))
-    return remove_outer_marks(home_.database().string(), &engine_.pager().files().main());
+  const Record* record = relay_.record();
+  const bool is_unlisted =
+      record == nullptr || (!record->members.empty() && !record->members.contains(options_.relay.name));
+  if (is_unlisted && unmark_if_removed()) return;
   if (now < mark_at_) return;
   const bool is_first = std::exchange(mark_at_, now + mark_gap) == Time();
   if (!engine_.mark_machine() && is_first)
@@ -239,6 +250,8 @@ void Service::run() {
     put_up_with([&] { tend_rights(); });
     put_up_with([&] { probe_.tend(engine_.durable()); });
   }
+  if (relay_.node().status().reaches_etcd)
+    put_up_with([&] { unmark_if_removed(); });  // it may not have heard yet
 }
 
 // Where commits are sent in batches, it stays away from the bell between two of them, so that no flusher has to wake it.
@@ -306,7 +319,8 @@ std::string Service::answer(const std::string& request, bool is_trusted) try {
   if (founding_) {
     founding_->force();
     put_up_with([&] { take_up_etcd({}, engine_.database_id()); });  // or else once it finds the record
-    return order::done + std::string("This host has founded the quorum, and takes commits once a second host has joined.");
+    return order::done +
+           std::string("This host has founded the quorum, and takes commits once a second host has joined.");
   }
   std::string text = order::done + promote_host(home_, engine_);
   is_new_until_ = {};

@@ -40,6 +40,7 @@ class Service {
   bool outranks(const Greeting& rival);
   void tend_epochs();
   void tend_rights();
+  bool unmark_if_removed();
   void tend_marks(Time now);
   std::string answer(const std::string& request, bool is_trusted);
   HostReport report();
@@ -56,9 +57,9 @@ class Service {
   SpareProcess spare_;
   DiskProbe probe_{home_};
   std::optional<Founding> founding_;  // if the relay was given etcd, until the host is in a quorum
-  uint32_t mode_ = 0;           // as in Condition
-  std::mutex mutex_;            // for all of this object, while `run` runs
-  std::exception_ptr failure_;  // of the thread that watches the engine
+  uint32_t mode_ = 0;                 // as in Condition
+  std::mutex mutex_;                  // for all of this object, while `run` runs
+  std::exception_ptr failure_;        // of the thread that watches the engine
   uint64_t noted_epoch_ = 0;
   Time enrol_at_{};
   Time is_new_until_ = steady_now() + std::chrono::seconds(10);  // or until this relay promotes its host

@@ -23,7 +23,8 @@ std::string promote_host(const Home& home, RealEngine& engine) {
 }
 
 std::string demote_host(const Home& home, RealEngine& engine) {
-  const bool is_held = !engine.allows_writes() && !engine.has_quorum() && was_unseated(home, engine.last().epoch);
+  const bool is_held =
+      !engine.allows_writes() && !engine.has_quorum() && was_unseated(home, engine.last().epoch);
   if (!engine.has_quorum()) forget_unseated(home);
   if (!is_held) return engine.stop_writers();
   engine.allow_writes(false);

@@ -15,6 +15,7 @@ constexpr size_t reply_bytes_max = 1 << 20;
 constexpr size_t quoted_bytes_max = 200;
 constexpr std::chrono::milliseconds repeat_gap{100};
 constexpr std::chrono::seconds straggler_wait{1};
+constexpr std::chrono::seconds room_test_gap{2};
 constexpr std::chrono::minutes look_up_time_max{1};
 
 std::string recode(decltype(EVP_EncodeBlock) code, const std::string& from) {
@@ -37,7 +38,8 @@ std::string from_base64(const std::string& coded) {
 }
 
 // A transaction that only reads is as linearizable as any other.
-std::string transaction_for(const EtcdRequest& request, const std::string& plain_key) {
+std::string transaction_for(const EtcdRequest& request, const std::string& plain_key,
+                            bool tests_room = false) {
   const std::string key = to_base64(plain_key);
   Json read;
   read["request_range"]["key"] = key;
@@ -49,6 +51,9 @@ std::string transaction_for(const EtcdRequest& request, const std::string& plain
         {{"key", key}, {"target", "MOD"}, {"mod_revision", std::to_string(request.revision)}});
     transaction["success"].push_back(put);
     transaction["failure"].push_back(read);
+  } else if (tests_room) {
+    // With nothing to compare, this branch is never taken. An etcd that is out of space refuses it all the same.
+    transaction["failure"].push_back({{"request_put", {{"key", to_base64(plain_key + "/room")}}}});
   }
   transaction["success"].push_back(read);
   return transaction.dump();
@@ -153,8 +158,10 @@ Etcd::Route Etcd::route_after(const Route& route) {
 // A relay has no link before its first request, so that one may wait for a look-up.
 void Etcd::start(const EtcdRequest& request) {
   const bool surveys = needs_survey_ || (revision_ == 0 && !request.change);
-  post(transaction_for(surveys ? EtcdRequest() : request, key_), surveys,
+  const bool tests_room = !surveys && Clock::now() >= test_room_at_;
+  post(transaction_for(surveys ? EtcdRequest() : request, key_, tests_room), surveys,
        transaction_.empty() ? Clock::now() + options_.timeout : Clock::now());
+  tests_room_ = tests_room;
 }
 
 // Every endpoint is looked up, so that the others are known if this one fails together with the name server.
@@ -238,6 +245,7 @@ EtcdAnswer Etcd::trust(const Route& route, const Reply& reply) {
   cluster_ = reply.cluster;
   revision_ = reply.answer.stored.value().revision;
   needs_survey_ = false;
+  if (std::exchange(tests_room_, false)) test_room_at_ = Clock::now() + room_test_gap;
   return reply.answer;
 }
 
@@ -327,7 +335,8 @@ void Etcd::remove() {
   (void)ask_each();  // to find a member that answers
   Json transaction;
   for (const char* request : {"request_delete_range", "request_range"})
-    transaction["success"].push_back({{request, {{"key", to_base64(key_)}}}});
+    transaction["success"].push_back(
+        {{request, {{"key", to_base64(key_)}, {"range_end", to_base64(key_ + "/~")}}}});
   if (const EtcdAnswer answer = ask(transaction.dump()); !answer.is_absent)
     throw Refused("the key " + key_ + " may be left in etcd: " + answer.failure);
 }

@@ -49,7 +49,7 @@ class Etcd {
   void create(const Record& record);
   // Calls `change` again if somebody else has changed the record meanwhile.
   void update(const std::function<void(Record&)>& change);
-  void remove();
+  void remove();  // with the keys below it
 
  private:
   using Easy = std::unique_ptr<CURL, decltype(&curl_easy_cleanup)>;
@@ -110,6 +110,8 @@ class Etcd {
   std::string cluster_;         // of the last record that was trusted
   uint64_t revision_ = 0;       // likewise
   bool needs_survey_ = false;
+  bool tests_room_ = false;  // the request fails if etcd could store no change
+  Clock::time_point test_room_at_;
   std::optional<Survey> survey_;  // if the request is one
   std::string transaction_;
   std::unique_ptr<CURLM, decltype(&curl_multi_cleanup)> multi_;

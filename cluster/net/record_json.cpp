@@ -13,9 +13,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Record, members, sessions, opened, opener, vo
 
 namespace {
 
-// A record has the second only while it lists removed hosts, so that relays of release 0.6 can read all others.
-constexpr int plain_format = 1;
-constexpr int format_with_removed = 2;
+constexpr int record_format = 1;
 
 // Converting any other number would round it, or be undefined.
 bool admit_whole_numbers(int /*depth*/, nlohmann::json::parse_event_t /*event*/, nlohmann::json& value) {
@@ -35,8 +33,7 @@ nlohmann::json json_of(const Record& record) {
       (!record.primary.empty() && !record.next_voters.contains(record.primary)))
     throw Refused("the cluster's record is damaged: its election is impossible");
   nlohmann::json json = record;
-  json["format"] = record.removed.empty() ? plain_format : format_with_removed;
-  if (!record.removed.empty()) json["removed"] = record.removed;
+  json["format"] = record_format;
   return json;
 }
 
@@ -50,11 +47,10 @@ std::string encode_record(const Record& record) try {
 
 Record decode_record(std::string_view text) try {
   const auto json = nlohmann::json::parse(text, admit_whole_numbers);
-  if (const int format = json.at("format"); format != plain_format && format != format_with_removed)
+  if (const int format = json.at("format"); format != record_format)
     throw Refused("the cluster's record has format " + std::to_string(format) +
                   ", which this release cannot read");
   auto record = json.get<Record>();
-  record.removed = json.value("removed", Names());
   // Reading alone would pass over an unknown field, and take an unknown duty for the first.
   if (json_of(record) != json)
     throw Refused("the cluster's record is damaged: it has an unknown field or value");

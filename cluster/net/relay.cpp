@@ -119,7 +119,6 @@ void Relay::share(Condition own) {
     if (!link.has_greeted || link.is_closed) continue;
     if (is_news) send_condition(link);
     if (link.condition && link.condition->disk_fails) hints.failing_disks.insert(link.peer);
-    hints.has_old_peer |= link.connection.stream().peer_is_old();
   }
   if (elected_) elected_->take_hints(std::move(hints));
 }

@@ -9,7 +9,6 @@ namespace wharf::cluster {
 // What a relay knows of the hosts besides the protocol. No safety rests on it.
 struct Hints {
   Names failing_disks;
-  bool has_old_peer = false;  // of release 0.6, which cannot read a record that lists removed hosts
 };
 
 // The election that the primary wants.

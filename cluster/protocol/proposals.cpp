@@ -59,10 +59,7 @@ std::optional<Record> Node::propose_as_leader(const Context& context, const Lead
     return each.second.duty == Duty::leave && !record().voters.contains(each.first);
   };
   if (const auto gone = std::ranges::find_if(record().members, has_left); gone != record().members.end()) {
-    return changed(record(), [&](Record& next) {
-      next.members.erase(gone->first);
-      if (!hints_.has_old_peer) next.removed.insert(gone->first);
-    });
+    return changed(record(), [&](Record& next) { next.members.erase(gone->first); });
   }
 
   const auto& plan = session_.plan;

@@ -58,8 +58,6 @@ struct Record {
   Names next_voters;  // which become the voters when it opens
   Name preferred;     // the next primary, if its log is as good as any
 
-  Names removed;  // by the operator, and not added since
-
   bool operator==(const Record&) const = default;
 
   void begin_session(const Name& name);

@@ -307,7 +307,8 @@ bool Replica::confirms_alone() const {
 void Replica::confirm_alone_again() {
   parts_->require(!has_quorum() && !is_copying(), "is no longer the primary that it was");
   if (confirms_alone()) return;
-  parts_->recorder.change_durably([](NodeRecord& node) { node.settings.flags |= NodeSettings::confirms_alone; });
+  parts_->recorder.change_durably(
+      [](NodeRecord& node) { node.settings.flags |= NodeSettings::confirms_alone; });
   Bell(parts_->node.role_bell).ring();
 }
 

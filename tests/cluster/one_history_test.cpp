@@ -5,6 +5,7 @@
 #include "fleet.h"
 #include "host/glance.h"
 #include "host/real_engine.h"
+#include "net/record_json.h"
 #include "net/tls.h"
 #include "refusals.h"
 
@@ -123,6 +124,46 @@ TEST_F(OneHistory, AHostThatIsCutOffCannotOustASoundQuorumAndOneThatWasRemovedSt
   c_.start();
   c_.await_status(1, "'c' was removed from the cluster");
   c_.expect_command({"promote", "--accept-loss"}, 2, "can still elect");
+}
+
+TEST_F(OneHistory, ARemovalLeavesTheRecordAsEveryReleaseReadsIt) {
+  init_quorum();
+  start_all("voters    a, b, c");
+  a_.expect_command({"remove", "c"}, 0, "has left");
+  const Record record = Etcd(etcd_.value().options(), glance_at(a_.path()).database).read().record;
+  EXPECT_THAT(encode_record(record), testing::AllOf(HasSubstr("\"format\":1"), Not(HasSubstr("\"c\""))));
+}
+
+TEST_F(OneHistory, ARemovedHostLosesItsOuterMarksAndJoinsAgainWithAnEmptyFolder) {
+  init_quorum();
+  start_all("voters    a, b, c");
+  const auto has_outer_marks = [&] {
+    fs::remove(quorum_file_path(c_.path()).text());
+    return read_quorum_file(c_.path(), nullptr).has_value();
+  };
+  c_.stop();
+  a_.expect_command({"remove", "c"}, 0, "has left");
+  c_.start();
+  c_.await_status(1, "'c' was removed from the cluster");
+  await("the marks to go", [&] { return !has_outer_marks(); });
+  c_.stop();
+  EXPECT_FALSE(has_outer_marks());
+  c_.remove_database();
+  c_.start();
+  c_.await_status(0, "voters    a, b, c");
+}
+
+TEST_F(OneHistory, TheStatusTellsOfAnEtcdThatIsOutOfSpace) {
+  ASSERT_EQ(setenv("ETCD_QUOTA_BACKEND_BYTES", "1000000", 1), 0);
+  init_quorum();
+  unsetenv("ETCD_QUOTA_BACKEND_BYTES");
+  start_all("voters    a, b, c");
+  const Record large = Record::found("a", std::string(100'000, 'x'), {});
+  const auto fill = [&] {
+    for (int key = 0; key < 1000; ++key) Etcd(etcd_.value().options(), std::to_string(key)).create(large);
+  };
+  ASSERT_THROW(fill(), Refused);
+  b_.await_status(1, "space exceeded");
 }
 
 TEST_F(OneHistory, TheStatusShowsACommitThatIsStoredAndNotKnownToBeConfirmed) {

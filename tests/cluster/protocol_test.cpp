@@ -315,13 +315,6 @@ TEST_F(Protocol, APrimaryWhoseDiskFailsHandsOverIfMostDisksAreSound) {
   EXPECT_TRUE(commits(b));
 }
 
-TEST_F(Protocol, ARemovalLeavesTheRecordReadableForAnOldPeer) {
-  a.node.value().take_hints({.has_old_peer = true});
-  world.edit_record([](Record& record) { record.remove("c"); });
-  ASSERT_TRUE(world.run_until([&] { return !world.record().members.contains("c"); }));
-  EXPECT_TRUE(world.record().removed.empty());
-}
-
 TEST_F(Protocol, NothingFallsBackToALocalCommit) {
   world.cut_power(c);
   world.run_for(20s);
