@@ -10,7 +10,7 @@ Testers, which are models, found these. The tests are in `tests/cluster/protocol
 | A standby with a dead disk stayed a voter | It answered, and was sure | It must also sync | `ASureOneOfTwoVoters…` |
 | Two sound hosts of three stayed stopped | To take a member back needed both voters | A winner adds the members that it reaches. One that had lost every link still needs `vouch`, since it cannot tell that from a restore | the same, and `AnUnsureOneOfTwoVoters…` |
 | With etcd down, a pause of the primary's relay stopped commits | Its session ended with its links | The spare's links prove the new ones | `ARelayThatWakes…` |
-| `remove` during an upgrade stopped the relays of 0.6 | They cannot read a list of removed hosts | The primary writes none while it has such a peer | `ARemovalLeavesTheRecordReadable…` |
+| `remove` during an upgrade stopped the relays of 0.6 | They cannot read a list of removed hosts | [The list has a key of its own](removals-and-a-full-etcd.md) | `ARemovalLeavesTheRecord…` |
 | `promote` ousted a quorum whose winners were waiting for a preferred host | It waited 3 s for a primary to be named | Winners are enough to refuse it | `PromoteIsRefusedWhileTheWinners…` |
 | `switch` called a dead host the primary | It believed etcd's record | Unless an epoch has opened meanwhile, this host's relay must be or hear that primary | `ASwitchToADeadPrimaryFails` |
 | After a relay's restart, a standby's lag counted from zero | It went by when the relay first saw a commit | Such a lag is unknown, and is a problem | `ALagFromBeforeTheRelaysStart…` |

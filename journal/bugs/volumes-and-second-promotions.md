@@ -18,4 +18,4 @@ That guesses wrongly if some of a cluster's hosts share a machine with no `/var/
 | After `leave` and `init`, a dead former primary ousted the live one | Epochs began again at 1 | `init` takes its epoch from the clock too | `EpochsGoOnRising…` |
 | Another user's program made a database in an emptied folder | A mark in `/var/tmp` counted only for its owner | With no database, root's and the folder's owner's count too | `TheMarkOfAnEmptiedFoldersOwner…`, not run without the fix |
 | A replaced primary that returned with `--etcd` founded a quorum of old rows | It asked its peers only for a quorum | It steps down if one leads, or has a later epoch | `APrimaryThatWasReplacedFoundsNoQuorum` |
-| An etcd that refused, or `--etcd` on a lagging standby, stopped that host for good | The files were marked before etcd was asked | Nothing changes until etcd has answered, and on a standby until it has the record | `AnEtcdThatHasNoQuorum…` |
+| An etcd that refused, or `--etcd` on a lagging standby, stopped that host for good | The files were marked before etcd was asked | Nothing changes until etcd has answered, and on a standby until it has the record | `Founding.RelaysThatAreStartedWithoutEtcd…`, since [this and the row above were mended again](founding-among-lagging-standbys.md) |
