@@ -49,7 +49,7 @@ Until then the third had held its rate for 47 minutes, and no worker had seen a 
 | 51 to 60 | 13; 39 | 671 | 5.1 | 48 to 90 |
 
 So p99 was no worse at the end, but **the side files were five times as large as after the first minute,** and had not levelled off. That fits [the window that widens with the commits](narrow-window.md), which the third attempt lacked.
-They stayed below that attempt's 738 MB. The stall in the twelfth minute was not traced.
+They stayed below that attempt's 738 MB, and [a scale model](bugs/side-files-grew-beside-a-long-reader.md) levels off. The stall in the twelfth minute was not traced.
 
 ## Overwrites beyond memory
 

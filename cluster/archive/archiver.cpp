@@ -62,7 +62,7 @@ void Archiver::run() {
   for (Clock::time_point due; !options_.store.interrupted();
        std::this_thread::sleep_until(std::min(due, Clock::now() + nap))) {
     const Clock::time_point began = Clock::now();
-    if (began < due) continue;
+    if (!is_round_wanted_.exchange(false) && began < due) continue;
     if (!pager_.files().main().has_its_name())
       fail(Errc::io, pager_.path(), "was moved or deleted, so its archiver stops");
     attempt(streaming, [&] { stream(false); });
@@ -84,7 +84,8 @@ Moment Archiver::take_base_now() {
     options_.log_keep_bytes = kib << 10;
   stream(true);
   surveyed_moves_ = moves_;
-  const Moment last = take_base(options_.store.interrupted);
+  const Moment last =
+      take_base(options_.store.interrupted, [&] { attempt(streaming, [&] { stream(true); }); });
   stream(true);
   report();
   return last;
@@ -155,7 +156,8 @@ void Archiver::tend(const std::stop_token& stop) {
         surveyed_base = base_time;
         survey_at = Clock::now() + upkeep_gap;
       }
-      if (is_in_charge && is_base_due()) take_base([&] { return stop.stop_requested(); });
+      if (is_in_charge && is_base_due())
+        take_base([&] { return stop.stop_requested(); }, [&] { ask_for_round(stop); });
     });
     retry_gap = is_sound ? 0ms : std::min(retry_gap * 2 + options_.interval, retry_gap_max);
     if (!may_prune || !options_.keep || Clock::now() < prune_at) continue;
@@ -207,7 +209,14 @@ bool Archiver::is_base_due() {
   return head_.last.number > footing_.number && std::chrono::abs(age) >= options_.base_interval;
 }
 
-Moment Archiver::take_base(const std::function<bool()>& interrupted) {
+// Returns once a round has ended, which may be one that was under way.
+void Archiver::ask_for_round(const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  is_round_wanted_ = true;
+  round_ended_.wait_for(lock, stop, retry_gap_max, [&, seen = rounds_] { return rounds_ != seen; });
+}
+
+Moment Archiver::take_base(const std::function<bool()>& interrupted, const std::function<void()>& run_round) {
   RecordTime reach = await_all_commits(pager_);
   std::unique_lock lock(mutex_);
   const uint64_t serial = head_.serial, moves = moves_, log_bytes = footing_.log_bytes;
@@ -218,7 +227,15 @@ Moment Archiver::take_base(const std::function<bool()>& interrupted) {
   if (copy.last.is_same_commit(head.last)) copy.last.time = std::max(copy.last.time, head.last.time);
   if (follows_another_clock(pager_)) reach = std::min(reach, head.reach.time);
   ops::Meter meter(pager_.path(), options_.base_pace, interrupted);
-  const Base base = write_base(*store_, copy, serial, reach, meter, options_.log);
+  // A base that is ahead of the log seems to follow a gap. It is stored all the same if the log cannot be.
+  const auto let_log_catch_up = [&] {
+    const auto is_behind = [&] {
+      const std::lock_guard guard(mutex_);
+      return head_.last.number < copy.last.number;
+    };
+    for (int rounds = 0; rounds < 2 && is_behind(); ++rounds) run_round();
+  };
+  const Base base = write_base(*store_, copy, serial, reach, meter, options_.log, let_log_catch_up);
   options_.log(concat("took a base of ", cli::size_text(static_cast<double>(base.bytes)), " at ",
                       cli::point_text(copy.last.point())));
   lock.lock();

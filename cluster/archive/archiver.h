@@ -52,7 +52,8 @@ class Archiver {
   void survey();
   bool has_lost_footing();
   bool is_base_due();
-  Moment take_base(const std::function<bool()>& interrupted);
+  void ask_for_round(const std::stop_token& stop);
+  Moment take_base(const std::function<bool()>& interrupted, const std::function<void()>& run_round);
   void prune_old();
   bool attempt(Job job, const std::function<void()>& work);
   void report();
@@ -64,6 +65,7 @@ class Archiver {
   LogStreamer streamer_;
   StatusFile status_file_;
   bool has_set_kept_log_ = false;
+  std::atomic<bool> is_round_wanted_ = false;
 
   std::mutex mutex_;  // for the rest
   std::condition_variable_any round_ended_;

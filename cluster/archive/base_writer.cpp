@@ -13,7 +13,7 @@ constexpr size_t parts_at_once = 4;
 }  // namespace
 
 Base write_base(Store& store, const replica::Tap::Copy& copy, uint64_t serial, RecordTime reach,
-                ops::Meter& meter, const Log& log) {
+                ops::Meter& meter, const Log& log, const std::function<void()>& before_manifest) {
   const replica::CopySource& source = copy.pages->source();
   const Manifest manifest{.database_id = source.database_id,
                           .first_epoch = source.first_epoch,
@@ -70,6 +70,7 @@ Base write_base(Store& store, const replica::Tap::Copy& copy, uint64_t serial, R
   }
   write_parts_before(manifest.parts());
   writes.finish();
+  before_manifest();
   if (hold.may_have_lapsed())
     fail(Errc::busy, store.place(), "a base stood still for so long that it may have been pruned");
   may_have_manifest = true;

@@ -9,6 +9,6 @@ namespace wharf::archive {
 
 // `reach` is a time before which no commit was confirmed that the copy lacks, or 0.
 Base write_base(Store& store, const replica::Tap::Copy& copy, uint64_t serial, RecordTime reach,
-                ops::Meter& meter, const Log& log);
+                ops::Meter& meter, const Log& log, const std::function<void()>& before_manifest);
 
 }  // namespace wharf::archive

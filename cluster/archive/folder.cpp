@@ -119,11 +119,12 @@ class Folder final : public Store {
   void put(const std::string& name, ByteSpan bytes) override {
     const fs::path path = root_ / name;
     make_folders(path.parent_path());
-    PendingFile file(platform::resolve_output(path), PartialName::draw().text(),
-                     std::span(&database_, database_ != nullptr ? 1 : 0),
+    const platform::Path target =
+        platform::resolve_output(path);  // which stays in its folder if that is moved
+    PendingFile file(target, PartialName::draw().text(), std::span(&database_, database_ != nullptr ? 1 : 0),
                      other_owner() ? platform::GivenTo::sources_owner : platform::GivenTo::caller);
     file.write(0, bytes);
-    file.publish([&] { return file_of(name); });
+    file.publish([&] { return File::open(target, Access::read); });
     file.file().drop_cached(0, bytes.size());  // or the archive would push the database out of memory
   }
 

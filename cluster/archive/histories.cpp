@@ -113,9 +113,11 @@ std::vector<End> idle_beside(Catalog& catalog, CommitId commit, RecordTime time)
   return idle;
 }
 
-std::vector<RecordTime> times_of_rivals(Catalog& catalog, const Moment& commit) {
+std::vector<RecordTime> times_of_rivals(Catalog& catalog, const Moment& commit,
+                                        const std::function<bool(CommitId)>& is_own) {
   std::vector<RecordTime> times;
   for (const End& end : catalog.ends()) {
+    if (end.commit.number > commit.number && is_own(end.commit)) continue;
     if (end.commit != id_of(commit) && end.time > commit.time) times.push_back(end.time);
   }
   return times;

@@ -13,7 +13,9 @@ std::vector<End> latest_among(Catalog& catalog, const std::vector<End>& ends);
 // Their files may have been in use then, or set aside.
 std::vector<End> idle_beside(Catalog& catalog, CommitId commit, RecordTime time);
 
-// The times after this commit's at which another history is known to have been in use.
-std::vector<RecordTime> times_of_rivals(Catalog& catalog, const Moment& commit);
+// The times after this commit's at which another history is known to have been in use. Only the database can
+// tell that a base which is ahead of the archive's log `is_own`.
+std::vector<RecordTime> times_of_rivals(Catalog& catalog, const Moment& commit,
+                                        const std::function<bool(CommitId)>& is_own);
 
 }  // namespace wharf::archive

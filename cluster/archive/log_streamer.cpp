@@ -171,9 +171,11 @@ void LogStreamer::find_end() {
   for (LogObject& log : catalog.logs())
     head_.serial = std::max(head_.serial, logs.emplace_back(&log)->name.serial);
   std::ranges::stable_sort(logs, std::greater(), [](const LogObject* log) { return log->name.last.number; });
+  const auto is_own = [&](CommitId commit) {
+    return tap_.holds({commit.number, commit.digest}) == Holds::yes;
+  };
   const auto is_held = [&](LogObject* log) {
-    return tap_.holds({log->name.last.number, log->name.last.digest}) == Holds::yes &&
-           catalog.index_of(*log) != nullptr;
+    return is_own(log->name.last) && catalog.index_of(*log) != nullptr;
   };
   tap_.refresh();
   const auto found = std::ranges::find_if(logs, is_held);
@@ -191,7 +193,7 @@ void LogStreamer::find_end() {
     head_.last = tap_.begin_copy().last;
     news_.has_left_gap |= !catalog.bases().empty();
   }
-  rivals_times_ = times_of_rivals(catalog, head_.last);
+  rivals_times_ = times_of_rivals(catalog, head_.last, is_own);
   if (stored_ && (!stored_->last.is_same_commit(head_.last) || !rivals_times_.empty()))
     news_.bytes += keep_reach(catalog, *stored_);
   has_end_ = news_.has_moved = true;

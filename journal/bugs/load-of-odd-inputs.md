@@ -8,4 +8,4 @@ Testers, which are models, found these. `load` refused pandas' unnamed index, a 
 
 **Test.** `command.odd_inputs` and `command.misreads`. They fail without the fix.
 
-**Cost.** None.
+**Cost.** None. A later tester joined two files that ended in Ctrl-Z, which hid the second header. That byte is now dropped at a row's start too.

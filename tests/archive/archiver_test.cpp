@@ -55,6 +55,23 @@ TEST_F(Archivers, TwoThatAreKilledAndPausedAtRandomLeaveNoGap) {
   for (const State& state : states) expect_restores(state);
 }
 
+TEST_F(Archivers, TakeNoBaseOfTheirOwnForARival) {
+  write();
+  take_base();
+  const std::string saved = directory_.file("saved");
+  fs::copy(place_, saved, fs::copy_options::recursive);
+  write();
+  take_base();
+  for (const char* folder : {"/log", "/head"}) {  // as if only the base had been stored
+    fs::remove_all(place_ + folder);
+    if (fs::exists(saved + folder)) fs::rename(saved + folder, place_ + folder);
+  }
+  const State idle(database());
+  const Relay relay(path_, place_);
+  await_archived();
+  expect_restores(idle);
+}
+
 TEST_F(Archivers, OneThatSleepsPastTheKeptLogReportsAGapAndTakesABase) {
   write();
   const Relay relay(path_, place_, {"--keep-log", "256KiB"});

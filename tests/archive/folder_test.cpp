@@ -1,22 +1,59 @@
-// What a folder makes durable.
+// What a folder makes durable, and what may happen while it does.
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include "archive/archiver.h"
 #include "archive/store.h"
 #include "fixture.h"
 
 namespace {
 thread_local std::vector<std::filesystem::path>* synced = nullptr;
+thread_local std::function<void()> at_next_head;  // once, as it is synced
+
+std::filesystem::path path_of(int fd) {
+  return std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(fd));
 }
+}  // namespace
 
 extern "C" int fsync(int fd) {
-  if (synced != nullptr)
-    synced->push_back(std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(fd)));
+  if (synced != nullptr) synced->push_back(path_of(fd));
   return static_cast<int>(syscall(SYS_fsync, fd));
+}
+
+extern "C" int fdatasync(int fd) {
+  if (at_next_head && path_of(fd).parent_path().filename() == "head") std::exchange(at_next_head, {})();
+  return static_cast<int>(syscall(SYS_fdatasync, fd));
 }
 
 namespace wharf::archive::test {
 namespace {
+
+TEST_F(Archive, InAFolderThatIsMovedAwayAWriteStillEnds) {
+  fs::create_directory(place_);
+  const std::unique_ptr<Store> store = open_store({place_});
+  store->put(head_name, std::string_view("old"));
+  at_next_head = [&] { fs::rename(place_, directory_.file("moved")); };
+  store->put(head_name, std::string_view("new"));
+  EXPECT_EQ(file_text(directory_.file("moved/head/head")), "new");
+}
+
+TEST_F(Archive, GetsNoBaseThatIsAheadOfItsLog) {
+  write();
+  std::atomic<bool> has_base = false;
+  const auto look_at_base = [&](const std::string& line) {
+    if (!line.starts_with("took a base")) return;
+    const std::unique_ptr<Store> store = open_store({place_});
+    EXPECT_EQ(Catalog(*store).ends().size(), 1U);
+    has_base = true;
+  };
+  at_next_head = [&] { write(); };
+  Archiver({.database = path_,
+            .store = {.place = place_, .interrupted = [&] { return has_base.load(); }},
+            .interval = std::chrono::hours(1),
+            .log = look_at_base})
+      .run();
+  EXPECT_FALSE(at_next_head);
+}
 
 TEST_F(Archive, InAFolderARemovalIsSynced) {
   fs::create_directory(place_);

@@ -68,6 +68,7 @@ Fields read_row(Lines& lines, Splitter row) {
     if (!is_utf8(lines.text())) reject("it is not UTF-8; name its encoding, as in --encoding windows-1252");
     std::string_view text = lines.text();
     // Files that were joined have one each.
+    if (!row.is_in_quotes() && text.starts_with(dos_end_of_file)) text.remove_prefix(1);
     if (!row.is_in_quotes() && text.starts_with(byte_order_mark)) text.remove_prefix(byte_order_mark.size());
     if (lines.ending().empty() && text.ends_with(dos_end_of_file)) text.remove_suffix(1);
     if (!row.take(text))
