@@ -11,9 +11,11 @@
 **The trial** did that to 0.6.0 by `LD_PRELOAD`. In 222 of 223 cuts nothing was lost. After the other, `e2fsck` itself gave up on an inode's checksum, and left the directory unusable.
 A first try put the blocks at 1 TiB, and before the main file's first truncation. It lost a main file, and two opens never ended, probably because `e2fsck` had made the log that long.
 
-**Cost.** One sync for each session and 24 KiB for each file there. Elsewhere on ext4 a first open reads two entries of `/sys`.
+With the fix as built, three runs of the script lost nothing in 108 cuts.
+
+**Cost.** One sync for each session that commits, and 24 KiB for each file there. Elsewhere on ext4 such a session reads two entries of `/sys`.
 
 **What is left.** A main file that was copied, shortened or made by an earlier release still has that moment once, and so does any file that outgrows its block of 340 extents.
 With `/sys` hidden, nothing is done.
 
-**Test.** `NoJournal.BothFilesHaveOutgrownTheirInodesBeforeTheFirstCommit`.
+**Test.** `NoJournal.BothFilesKeepMoreExtentsThanAnInodeHolds`.

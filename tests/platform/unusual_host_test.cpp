@@ -6,6 +6,7 @@
 #include "operations/fixture.h"
 #include "pager/pager.h"
 #include "platform/calls.h"
+#include "platform/extents.h"
 #include "platform/instrumented/hooks.h"
 #include "store/audit.h"
 
@@ -260,7 +261,8 @@ TEST_F(UnusualHost, OneSmallCommitSyncsNoReserveAndTakesOneSegment) {
     };
     const Database database = Database::open(path_);
     put_rows(database, "t", {{"key", "3"}});
-    EXPECT_EQ(syncs, 5);  // the main file, the log's zeros and its header, the in-use mark, and the commit
+    // The main file, the log's zeros and its header, the in-use mark, and the commit. With no journal, the log's extents too.
+    EXPECT_EQ(syncs, extents_past_end(path_ + "-commits") == 5 ? 6 : 5);
     const uint64_t one_segment = segment_stride(Geometry().segment_bytes);
     EXPECT_LE(fs::file_size(path_ + "-commits"), one_segment);
     put_rows(database, "t", {{"key", "4"}});

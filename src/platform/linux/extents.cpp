@@ -38,7 +38,7 @@ void File::make_block_of_extents() const {
     if (uninterrupted([&] { return fallocate(descriptor, FALLOC_FL_KEEP_SIZE, offset, 1); }) != 0)
       return;  // a full disk must still take a log
   }
-  sync();
+  with_own_sync().sync();  // or it could use up a failure that a flush must hear of
 }
 
 }  // namespace wharf::platform
