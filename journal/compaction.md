@@ -44,9 +44,8 @@ if the last had made things worse still gave 531 once in 400 runs, since that ro
 
 **The room.** Its shared words only grew. The first way to lower them needed an exclusive transaction and a root with every commit, so writers
 would have waited for a whole checkpoint, with `--keep-length` too. Now the words are lowered, committers are fenced, and the page count is read
-again. What remains: a compaction that is killed between dropping groups and lowering the words, or just after a punch, leaves the session
-counting on room that it lacks. That matters only if the disk then fills, and lasts until the next compaction or session. The scenarios `full-after-drop` and
-`full-after-punch` aim at it, and have not yet left a checkpoint without room.
+again. A compaction that was killed between dropping groups and lowering the words left the session
+counting on room that it lacked, [until 0.7](bugs/killed-compaction-leaves-room-overcounted.md). The scenarios `full-after-drop` and `full-after-punch` never showed that.
 
 **A wrong guess.** We passed a zone twice if a sweep had come by, lest a merged old bundle share a block with a new one. A merge always takes in
 each page's newest version, so it copies nothing old. The second pass went, and a test sweeps between the pieces.

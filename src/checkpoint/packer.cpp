@@ -152,7 +152,7 @@ bool Packer::publish_piece(Change change, const std::function<void(Piece&, bool 
       const bool tight = lacked_room_at == root.target;
       tried_at = root.target;
       may_try_again = !tight;
-      const uint32_t end = root.end;
+      const uint32_t end = root.end, full_images = root.full_images;
       if (tight) {
         reached("compact.tight");
         piece.turn_tight();
@@ -161,6 +161,7 @@ bool Packer::publish_piece(Change change, const std::function<void(Piece&, bool 
       if (!tight || change == Change::move) piece.pack_low();
       work(piece, tight);
       if (tight && change == Change::move && root.end > end) return;
+      if (root.full_images < full_images) note_dropped_images(region_, full_images - root.full_images);
       piece.publish(caller_.deadline());
       bytes = piece.bytes_written();
     });
@@ -189,6 +190,7 @@ size_t Packer::change_some(Change change, std::span<const uint32_t> groups, Piec
       if (zone && tight) break;
       if (zone) zone->finish();
       zone.emplace(piece, grid().zone_of(group), snapshots);
+      if (!tight) zone->trim_damaged_images();
     }
     if (GroupVersions none; change == Change::drop) {
       zone->drop(group);

@@ -37,7 +37,7 @@ bool is_covered(const Region& region, PageId id) {
   const RoomState& room = region->checkpoint.room;
   const PageId covered = pages_covered(room);
   return id < covered && std::min(room.groups_covered.load(), room.groups_wanted.load()) >=
-                             groups_below(grid_of(region), covered);
+                             groups_below(grid_of(region), covered) + room.images_dropped.load();
 }
 
 // Whether a commit has asked for room that it has not got.
@@ -326,6 +326,7 @@ void lower_room(const Region& region, const Root& root, const std::function<Page
   const bool fewer_pages = lower(room.pages_wanted, limit);
   const bool fewer_groups = lower(room.groups_wanted, groups_below(grid, limit));
   room.full_images.store(root.full_images);
+  room.images_dropped.store(0);
   room.end.store(root.end);
   reached("room.lowered");
   fence_committers(region);
@@ -420,7 +421,8 @@ void make_room_for_pages(const Region& region, const FileSet& files, std::span<c
   uint32_t before = 0, after = 0;
   do {
     before = room.groups_wanted.load();
-    after = std::min<uint64_t>(before + groups.size(), groups_below(grid, room.pages_wanted.load()));
+    after = std::min<uint64_t>(before + groups.size(),
+                               groups_below(grid, room.pages_wanted.load()) + room.images_dropped.load());
   } while (!room.groups_wanted.compare_exchange(before, after));
   allocate_needed(region, files);
 }
@@ -431,8 +433,8 @@ bool try_take_from_reserve(const Region& region, std::span<const PageId> created
   RoomState& room = region->checkpoint.room;
   const PageId limit = std::max(pages_covered(room), std::ranges::max(created) + 1);
   const uint32_t before = room.groups_covered.load();
-  const uint32_t after =
-      std::min<uint64_t>(before + new_groups(grid, created, has_group_of).size(), groups_below(grid, limit));
+  const uint32_t after = std::min<uint64_t>(before + new_groups(grid, created, has_group_of).size(),
+                                            groups_below(grid, limit) + room.images_dropped.load());
   const uint32_t full_images = room.full_images.load();
   const uint64_t needed = blocks_needed(grid, full_images, room.end.load(), after, limit, UINT64_MAX);
   if (needed > room.blocks_allocated.load() || doubtful_blocks(region).count != 0 ||
@@ -466,6 +468,10 @@ uint32_t groups_per_tight_piece(const Region& region) {
 
 void note_published_images(const Region& region, const Root& root) {
   region->checkpoint.room.full_images.raise(root.full_images);
+}
+
+void note_dropped_images(const Region& region, uint32_t count) {
+  region->checkpoint.room.images_dropped.fetch_add(count);
 }
 
 }  // namespace wharf

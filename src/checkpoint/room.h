@@ -96,5 +96,8 @@ void grow_ahead(const Region& region, const FileSet& files);
 uint32_t groups_per_tight_piece(const Region& region);
 
 void note_published_images(const Region& region, const Root& root);
+// For a compaction, before it orders a root with fewer full images. It may never come to lower_room, and those who use
+// these groups again must then get room for them anew.
+void note_dropped_images(const Region& region, uint32_t count);
 
 }  // namespace wharf

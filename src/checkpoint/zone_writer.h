@@ -39,6 +39,8 @@ class ZoneWriter {
   // Writes a new image with each page's newest state, and a new past if snapshots see older ones. No other
   // part remains. False if damage prevents that, and the versions were stored in another way.
   bool rewrite(uint32_t group, GroupVersions& versions, uint64_t blanks = 0);
+  // From now on, a rewrite that meets a damaged image frees its sound pages' blocks, which may hold erased rows.
+  void trim_damaged_images() { trims_images_ = true; }
   bool blank(uint32_t group, uint64_t pages);  // a rewrite that fills those with zeros, if it has any of them
 
   // Forgets all its pages.
@@ -60,6 +62,7 @@ class ZoneWriter {
   bool take_tray(uint32_t group, GroupVersions& versions);
   void leave_in_tray(uint32_t group, GroupVersions& versions);
   bool write_image(uint32_t group, const GroupVersions& versions, uint64_t blanks);
+  void trim_image(uint32_t group, GroupVersions& versions);
   Part write_past(uint32_t group, const GroupVersions& past);
   void add_bundle(uint32_t group, uint32_t level, GroupVersions& versions);
   uint64_t checked_bytes(const GroupVersions& versions) const;
@@ -77,6 +80,7 @@ class ZoneWriter {
   ZoneSizes sizes_;
   uint32_t first_merged_ = UINT32_MAX;
   uint64_t added_bytes_ = 0;
+  bool trims_images_ = false;
   Overlay overlay_;
   GroupReader reader_;
   TrayWriter tray_;

@@ -515,6 +515,34 @@ TEST_F(ContainedDamage, LeavesBesideADamagedOneSplitAndShrink) {
   EXPECT_EQ(refused, lost);
 }
 
+// Whether the page is unreadable, or has a wrong byte.
+class BadPage : public ContainedDamage, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(, BadPage, testing::Bool());
+
+TEST_P(BadPage, KeepsNoErasedRowOfThePagesBesideItAndCanComeRight) {
+  create();
+  compact(db(), {.pace = full_speed});
+  const std::vector<std::string> keys = keys_of_one_group(13);
+  const uint64_t offset = stored(pages_to(hit_, keys[6]).back()).image_offset + 40;
+  std::optional<BadSector> bad;
+  GetParam() ? void(bad.emplace(path_, offset)) : flip(offset);
+  open();
+  std::vector<std::string> erased;
+  for (const std::string& key : {keys[0], keys[12]}) {
+    db().update([&](Transaction& transaction) { transaction.erase(hit_, key); });
+    erased.push_back(rows_.extract(key).mapped());
+    EXPECT_THROW(compact(db(), {.pace = full_speed}), Error);
+  }
+  change_and_checkpoint(keys[1], 'n');
+  bad.reset();
+  GetParam() ? open() : flip(offset);
+  const std::string file = read_file(path_);
+  for (const std::string& value : erased) EXPECT_EQ(file.find(value), file.rfind(value));  // in `sound`
+  EXPECT_TRUE(rows_in(hit_) == rows_);
+  compact(db(), {.pace = full_speed});
+  EXPECT_THAT(check(db()).damage, IsEmpty());
+}
+
 // After 0 to 2 earlier checkpoints, which take the first levels.
 class DamagedBundles : public ContainedDamage, public testing::WithParamInterface<int> {};
 INSTANTIATE_TEST_SUITE_P(, DamagedBundles, testing::Values(0, 1, 2));

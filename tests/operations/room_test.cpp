@@ -370,6 +370,36 @@ TEST_P(SmallDiskAndALateCompaction, ThatDiesAfterItsCallLeavesCommitsTheirRoom) 
 INSTANTIATE_TEST_SUITE_P(Calls, SmallDiskAndALateCompaction,
                          testing::Values("compact.before_punch", "compact.before_truncate"));
 
+// Old versions take the blocks of the groups that it dropped, and new rows take their pages.
+TEST_F(SmallDisk, HasRoomForThePagesThatAKilledCompactionHadDropped) {
+  options_.geometry.segment_bytes = 1 << 20;
+  on_disk("size=96m", [&] {
+    Database database = open();
+    put_rows(database, "kept", numbered_rows(2000, 900));
+    put_rows(database, "old", numbered_rows(4000, 900));
+    database.checkpoint();
+    database.update([](Transaction& txn) { txn.drop_table(txn.create_table("old")); });
+    stop_child_at("compact.dropped_groups", [&] {
+      Database own = open();
+      compact(own, {.pace = full_speed});
+    }).reset();
+    std::vector<Snapshot> snapshots;
+    for (uint64_t turn = 1; turn < 4; ++turn) {
+      snapshots.push_back(database.snapshot());
+      for (const auto& row : numbered_rows(2000, 900, turn)) put_rows(database, "kept", {row});
+      database.checkpoint();
+    }
+    for (const auto& row : numbered_rows(3500, 900)) put_rows(database, "new", {row});
+    const Pager witness(path_, options_);
+    const Region& region = witness.log().region();
+    const Root root = read_root(witness.files().main(), grid_of(region), newest_root(region)).value();
+    EXPECT_GE(witness.files().main().status().allocated,
+              grid_of(region).offset_of_block(root.end) + 3500 * 900);
+    fill_disk();
+    database.checkpoint();
+  });
+}
+
 TEST_F(SmallDisk, ThatIsFullIsCompactedThoughAFreeBlockIsAHole) {
   options_.log_bytes_max = 6 * segment_stride(options_.geometry.segment_bytes);
   on_disk("size=12m", [&] {

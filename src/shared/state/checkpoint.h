@@ -12,8 +12,9 @@ struct RoomState {
   Atomic<uint32_t> groups_wanted;  // at least as many as then have pages
   Atomic<uint32_t> pages_covered;  // those two, once room was allocated for them
   Atomic<uint32_t> groups_covered;
-  Atomic<uint32_t> end;          // above every block that a piece has set out to take
-  Atomic<uint32_t> full_images;  // of a durable root
+  Atomic<uint32_t> end;             // above every block that a piece has set out to take
+  Atomic<uint32_t> full_images;     // of a durable root
+  Atomic<uint32_t> images_dropped;  // at least as many as that and the groups count though they are gone
   Atomic<uint64_t> blocks_allocated;
   // Hints.
   Counter blocks_at_start;  // what the file had and needed when the session began
