@@ -27,7 +27,6 @@ The verdicts come from reading the diffs, unless a row says more. Tests that wer
 | Two `PagerTest` cases lose the header's note as well as `DB-note` | They need a recovery with no note, and there are now two |
 | `recovery_follows_orphan` and `reuse_before_horizon_durable` use [new scenarios](masked-planted-bugs.md#masked-by-the-fixes-of-07) | Each still breaks one guard, though the second now frees the segments one write earlier. The old scenarios stay |
 | Two scripts of known issues about the last flush were deleted | That bug is fixed. The checker ran both again, and both pass |
-| Tests of a deleted log delete both its names, and `Handing.NoFileBeside…` lists the second | The assertions are the same, and `LogLink` tests the deletion of one name. The simulator has no hard links, so it never tries that path |
 | `Nodes.AWriterWaitsForTheQuorum…` confirms its timed-out commit before the flood | Commits are now refused after such a timeout, so the flood would have failed without reaching its limit |
 | A copy of a tester's checker of quorums empties a removed host's folder before it joins again | With its old files it is now refused, which `OneHistory.AHostThatIsCutOff…` tests. Nothing else differs |
 | `Copies` tests count epochs from the last | Their order is the same |

@@ -7,7 +7,7 @@ Two reasons stand as they were: those of [a whole folder from before the quorum]
 
 ## A deleted log
 
-Release 0.7 [gave the log a second name](bugs/deleted-log-needs-a-running-process.md) after all.
+A second name [was built again for 0.7, and taken out](bugs/deleted-log-needs-a-running-process.md).
 
 No process need run between the `unlink` and the crash, and the kernel then frees the file. So the commits survive only if they had another name beforehand.
 [A hard link was tried](bugs/deleted-log-loses-idle-commits.md). Half of what spoke against it was release 0.2.0, which can no longer open these files. The other half leaves no good choice of name:
@@ -24,8 +24,13 @@ Only a log inside the main file has neither fault. That is another format, in wh
 A power cut during a flush can tear both copies of it, and lose the note, which is never synced. That flush was not confirmed, so those files must open without it.
 Damage to both copies of a confirmed last flush can leave the same bytes, if the note is deleted too. So can an older copy of the log. No rule can refuse the one and open the other.
 
-A third record of each flush, in the main file, would tell them apart after a kill. [That was built and taken out](two-copies-of-the-log.md#an-older-log-put-back-with-no-note), since commits then waited for every backup's reads.
+Release 0.7 [cured the case of a kill](bugs/last-flush-is-dropped-in-silence.md). A third record of each flush, in the main file, would tell them apart after a kill. [That was built and taken out](two-copies-of-the-log.md#an-older-log-put-back-with-no-note), since commits then waited for every backup's reads.
 After a power cut it would count only with a second sync for each flush, with which the main job fell behind on a cloud disk.
+
+## A reader that cannot write
+
+An onlooker that finds one sound copy of the log's last flush cannot tell a writer that was killed between the copies from a confirmed flush whose other copy is damaged, if the notes are lost too. It cannot store the second copy, as a recovery does.
+To hide that commit could hide a confirmed one, so it shows it. A backup from a disk that has turned read-only [has the same choice](bugs/read-only-disk-refuses-an-unfinished-flush.md).
 
 ## A machine that is rolled back
 

@@ -7,7 +7,6 @@
 #include "base/scope_exit.h"
 #include "files/file_match.h"
 #include "files/log_file.h"
-#include "files/log_link.h"
 #include "files/side_names.h"
 #include "log/mending.h"
 #include "shared/confirmed.h"
@@ -65,7 +64,7 @@ SessionHeader FileFollower::session_header(const FileSet& files, const FileHeade
   header.index_buckets = options.geometry.index_buckets;
   const std::optional<File> log =
       file.needs_log()
-          ? File::open_found(find_log(files.path(), file.in_use.log_suffix), platform::Access::read)
+          ? File::open_found(log_path(files.path(), file.in_use.log_suffix), platform::Access::read)
           : std::nullopt;
   if (!log) return header;
   const LogSurvey survey(*log, header.segment_bytes, header.database_id, file.floor());

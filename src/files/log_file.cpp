@@ -3,7 +3,6 @@
 #include "base/fail.h"
 #include "base/hooks.h"
 #include "files/file_match.h"
-#include "files/log_link.h"
 #include "files/side_names.h"
 #include "log/bad_blocks.h"
 #include "log/record.h"
@@ -54,10 +53,8 @@ bool is_start_of(const File& part, const File& whole) {
   return true;
 }
 
-void empty_log(const File& log, const platform::Path& main) {
-  if (const platform::FileStatus status = log.status();
-      status.links != own_names_of(log, main) || status.size == 0)
-    return;
+void empty_log(const File& log) {
+  if (const platform::FileStatus status = log.status(); status.links != 1 || status.size == 0) return;
   reached("close.empties_side_file");
   log.truncate(0);
   log.sync();
@@ -72,8 +69,7 @@ bool remove_if_spent(const File& found, const File& main, const FileHeader& head
     platform::sleep_for(patience.nap(remover_nap));
     if (!patience.passed()) continue;
     reached("open.passes_remover");
-    if (is_ours_and_spent())
-      empty_log(found, main.path());  // a later mark may no longer show that it is spent
+    if (is_ours_and_spent()) empty_log(found);  // a later mark may no longer show that it is spent
     return false;
   }
   if (is_held_for_another_main(found, main) || !is_ours_and_spent()) return true;
@@ -139,7 +135,7 @@ void remove_blank_logs(const File& main, uint32_t own_suffix) {
   const auto remove = [&](const File& found, uint32_t suffix) {
     if (suffix == own_suffix || !is_blank(found) || !try_lock_log(found) || !is_blank(found)) return;
     reached("close.removes_empty_log");
-    remove_log(found, main.path());
+    remove_log(found);
   };
   main.errors().attempt("log.remove",
                         [&] { for_each_log(main, own_suffix, remove); });  // or the next first opener does it
@@ -147,9 +143,8 @@ void remove_blank_logs(const File& main, uint32_t own_suffix) {
 
 File open_named_log(const File& main, const FileHeader& header, Access access) {
   const platform::Path path = log_path(main.path(), header.in_use.log_suffix);
-  std::optional<File> log = header.needs_log()
-                                ? open_needed_log(find_log(main.path(), header.in_use.log_suffix), access)
-                                : File::open_found(path, Access::read);
+  std::optional<File> log =
+      header.needs_log() ? open_needed_log(path, access) : File::open_found(path, Access::read);
   const bool is_forged = log && may_be_forged(*log, main, header.in_use.log_owner);
   if (!log || (!header.needs_log() && (is_forged || kind_of_log(*log, header) != LogKind::spent)))
     log = File::anonymous(path);
@@ -160,12 +155,7 @@ File open_named_log(const File& main, const FileHeader& header, Access access) {
          log->status().owner, ", who did not create the log and could have forged them; ", to_trust_a_log);
   }
   if (!is_meant_for(*log, main)) refuse_more_private_log(*log, main);
-  if (access == Access::read || log->path() == path) return std::move(*log);
-  if (!try_restore_log(main.path(), header.in_use.log_suffix)) {
-    fail(Errc::read_only, path, "was deleted, and this user cannot put it back; rename ", log->path().name(),
-         " to it");
-  }
-  return open_named_log(main, header, access);
+  return std::move(*log);
 }
 
 // No change of its rights shuts out its owner, or anyone who has it open.
@@ -180,14 +170,14 @@ File copy_log(const File& log, const File& main, uint32_t& suffix) {
     const platform::Path path = log_path(main.path(), ++suffix);
     if (const auto found = File::open_found(path, Access::write);
         found && try_lock_log(*found) && is_start_of(*found, log))
-      remove_log(*found, main.path());
+      remove_log(*found);
     copy = File::create_like(path, main);
   }
   try {
     pass_rights_on(*copy, main);
     fill_copy_of_log(*copy, log);
   } catch (const Error&) {
-    remove_log(*copy, main.path());
+    remove_log(*copy);
     throw;
   }
   return std::move(*copy);
@@ -239,7 +229,7 @@ void refuse_more_private_log(const File& log, const File& main) {
 // The holder of a copy could write anything in the copy's mark, and a careless chmod anything in the log's mode.
 // With no time of birth, a later file could have the same birthmark, so there only a log that needs the label has it.
 void pass_rights_on(const File& log, const File& main) {
-  log.copy_rights(main, own_names_of(log, main.path()));
+  log.copy_rights(main);
   const platform::Provenance origin = main.provenance();
   const uint64_t label =
       origin.born == 0 && log.is_open_to_users_of(main, Access::read) ? 0 : origin.birthmark;
@@ -311,11 +301,10 @@ void give_back_zeros(const File& log) {
   if (!succeeds(discard)) reached("close.keeps_zeros");  // as on a file system with no holes
 }
 
-bool remove_log(const File& log, const platform::Path& main) {
-  unlink_log(log, main);
+bool remove_log(const File& log) {
   if (!log.has_its_name()) return false;
   if (platform::remove_if_permitted(log.path())) return true;
-  empty_log(log, main);
+  empty_log(log);
   return false;
 }
 
@@ -323,7 +312,7 @@ bool remove_log(const File& log, const platform::Path& main) {
 // shows that it is spent. The log's own is for ext4 with no journal, where its inode would stay on the disk, and claim blocks
 // that other files have since been given (journal/bugs/power-cut-without-journal-wipes-main-file.md).
 void remove_spent_log(const File& log, const File& main) {
-  if (!remove_log(log, main.path()) || log.status().size == 0) return;
+  if (!remove_log(log) || log.status().size == 0) return;
   if (main.has_its_name()) main.sync_directory(main.path());
   if (log.status().links != 0) return;
   // If this fails, the log's last close frees it.

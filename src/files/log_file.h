@@ -68,7 +68,7 @@ bool is_spent(const platform::File& log, const std::optional<FileHeader>& main);
 void give_back_zeros(const platform::File& log);
 // For a log that nobody needs, which the caller has locked. False if it keeps its name, as another user's does in a
 // sticky directory. It is then emptied.
-bool remove_log(const platform::File& log, const platform::Path& main);
+bool remove_log(const platform::File& log);
 // The same, durably, and its space is free at once, though others have it open. On a full disk the next log needs that space.
 void remove_spent_log(const platform::File& log, const platform::File& main);
 

@@ -19,11 +19,6 @@ inline platform::Path log_path(const platform::Path& main, uint32_t suffix = 0) 
                                 concat(log_ending, "-", std::hex, std::setfill('0'), std::setw(8), suffix));
 }
 
-// See files/log_link.h. Whoever deletes `DB-*` misses it, and whoever deletes or moves `DB*` does not.
-inline platform::Path link_path(const platform::Path& main) {
-  return platform::sibling_path(main, ".wharf-link");
-}
-
 inline constexpr const char* note_ending = "-note";
 
 inline platform::Path note_path(const platform::Path& main) {

@@ -8,7 +8,6 @@
 #include "files/file_match.h"
 #include "files/log_file.h"
 #include "files/side_files.h"
-#include "files/log_link.h"
 #include "files/side_names.h"
 #include "legacy/leftovers.h"
 #include "shared/deadline.h"
@@ -54,7 +53,7 @@ void remove_log_of(const File& replaced, const File& successor) {
   }
   const std::optional<FileHeader> header = read_file_header(replaced);
   if (!header || replaced.status().links != 0) return;
-  const std::optional<File> log = File::open(find_log(path, header->in_use.log_suffix), Access::write);
+  const std::optional<File> log = File::open(log_path(path, header->in_use.log_suffix), Access::write);
   if (!log || !try_lock_log(*log) || !log->has_its_name()) return;
   if (header->needs_log()) {
     survey_own_log(*header, path, *log);  // which refuses any other
@@ -62,7 +61,7 @@ void remove_log_of(const File& replaced, const File& successor) {
     return;
   }
   reached("restore.removes_log");
-  if (remove_log(*log, path)) successor.sync_directory(path);
+  if (remove_log(*log)) successor.sync_directory(path);
 }
 
 }  // namespace

@@ -76,8 +76,6 @@ std::vector<Path> neighbours_of(const Path& path);
 
 // Gives a file another name in its directory, in one step, in place of any file that has that name.
 void rename_file(const Path& from, const Path& to);
-// Gives a file one more name. False if that is taken or refused.
-bool try_link(const Path& from, const Path& to);
 // Makes the names in its directory durable. False if that directory cannot be opened, or its file system has no such sync.
 bool sync_directory_of(const Path& path);
 // False if that is not permitted. Any other failure is an Error.

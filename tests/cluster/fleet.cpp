@@ -52,8 +52,7 @@ Database Site::open() const {
 }
 
 void Site::remove_database() const {
-  for (const char* suffix : {"", "-commits", ".wharf-link", "-note"})
-    std::filesystem::remove(path() + suffix);
+  for (const char* suffix : {"", "-commits", "-note"}) std::filesystem::remove(path() + suffix);
 }
 
 Finished Site::command(Words words) const {

@@ -124,7 +124,7 @@ TEST_F(Files, AWriterThatNeverPausesHasNoCommitConfirmedOnceTheLogIsDeleted) {
     database.update([&](Transaction& change) { change.put(table, "k", key_of(++round)); });
   };
   while (round < 300) commit();
-  delete_log(path_);
+  fs::remove(path_ + "-commits");
   EXPECT_TRUE(caught(commit, Errc::outcome_unknown, Errc::incompatible));
   EXPECT_THAT(commit, FailsWith(Errc::incompatible, "deleted"));
 }
@@ -159,9 +159,7 @@ TEST_P(SideFile, DeletedOrReplacedWhileInUseItCostsNoCommit) {
       const Database database = open(path_);
       add(database);
       fs::copy_file(side_, file("copy"), fs::copy_options::overwrite_existing);
-      replace                   ? fs::rename(file("copy"), side_)
-      : GetParam() == "commits" ? delete_log(path_)
-                                : void(fs::remove(side_));
+      replace ? fs::rename(file("copy"), side_) : void(fs::remove(side_));
       if (GetParam() == "commits") {
         expect_refused(path_, Errc::incompatible, "deleted or replaced");
         EXPECT_THAT([&] { put_rows(database, "late", {}); }, FailsWith(Errc::incompatible, "deleted"));

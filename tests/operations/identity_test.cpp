@@ -249,7 +249,7 @@ TEST_F(Identity, NoCommitThatQueuedForItsFlushIsAcknowledgedIntoADeletedFile) {
   commit(database, "recent");
   ahead.signal(SIGCONT);
   ASSERT_TRUE(ahead.stops());
-  delete_log(path_);
+  fs::remove(path_ + "-commits");
   EXPECT_THAT(put, testing::AnyOf(FailsWith(Errc::outcome_unknown, "deleted"),
                                   FailsWith(Errc::incompatible, "deleted")));
   EXPECT_THAT(put, FailsWith(Errc::incompatible, "deleted"));

@@ -199,7 +199,7 @@ TEST_F(Idle, ADeadWorkersCommitIsSettledUnasked) {
 TEST_F(Idle, ADeletedLogIsPutBackBeforeACrash) {
   crash_after(path_, {}, [&](Database& database) {
     put_each(database, rows_);
-    EXPECT_TRUE(comes_to("tend.copied_log", [&] { delete_log(path_); }));
+    EXPECT_TRUE(comes_to("tend.copied_log", [&] { fs::remove(log_); }));
     EXPECT_THAT([&] { put_rows(database, "t", {{"late", "refused"}}); }, FailsWith(Errc::incompatible));
   });
   EXPECT_EQ(contents_of(path_), (Contents{{"t", rows_}}));
@@ -208,7 +208,7 @@ TEST_F(Idle, ADeletedLogIsPutBackBeforeACrash) {
 TEST_F(Idle, ADeletedLogIsPutBackByAHandleThatHasDoneNothing) {
   crash_after(path_, {}, [&](Database& /*holder*/) {
     put_rows(Database::open(path_), "t", rows_);
-    EXPECT_TRUE(comes_to("tend.copied_log", [&] { delete_log(path_); }));
+    EXPECT_TRUE(comes_to("tend.copied_log", [&] { fs::remove(log_); }));
   });
   EXPECT_EQ(contents_of(path_), (Contents{{"t", rows_}}));
 }
@@ -219,7 +219,7 @@ TEST_F(Idle, ADeletedLogIsPutBackByAReadOnlyHandle) {
     holder = Database::open(path_, {.read_only = true});
     put_rows(writer, "t", rows_);
     writer.close();
-    EXPECT_TRUE(comes_to("tend.copied_log", [&] { delete_log(path_); }));
+    EXPECT_TRUE(comes_to("tend.copied_log", [&] { fs::remove(log_); }));
   });
   EXPECT_EQ(contents_of(path_), (Contents{{"t", rows_}}));
 }
@@ -227,7 +227,7 @@ TEST_F(Idle, ADeletedLogIsPutBackByAReadOnlyHandle) {
 TEST_F(Idle, AnUnfinishedCopyOfTheLogIsRefused) {
   crash_after(path_, {}, [&](Database& database) {
     put_each(database, rows_);
-    EXPECT_TRUE(comes_to("tend.copied_log", [&] { delete_log(path_); }));
+    EXPECT_TRUE(comes_to("tend.copied_log", [&] { fs::remove(log_); }));
   });
   fs::remove(note_file_);
   const std::string log = read_file(log_);
@@ -239,7 +239,7 @@ TEST_F(Idle, AnUnfinishedCopyOfTheLogIsRefused) {
 TEST_F(Idle, TheCopyOfADeletedLogGoesAtTheLastClose) {
   Database database = Database::open(path_);
   put_each(database, rows_);
-  ASSERT_TRUE(comes_to("tend.copied_log", [&] { delete_log(path_); }));
+  ASSERT_TRUE(comes_to("tend.copied_log", [&] { fs::remove(log_); }));
   database.close();
   EXPECT_FALSE(fs::exists(log_) || fs::exists(note_file_));
   EXPECT_EQ(contents_of(path_), (Contents{{"t", rows_}}));
@@ -288,7 +288,7 @@ TEST_F(Idle, InACrowdAFewTendAndTheOthersTakeOverWhenThoseStop) {
   ASSERT_TRUE(comes_to("tend.rests", [&] { put_rows(late.emplace(Database::open(path_)), "t", rows_); }));
   crowd->signal(SIGSTOP);
   ASSERT_TRUE(crowd->stops());
-  EXPECT_TRUE(comes_to("tend.copied_log", [&] { delete_log(path_); }));
+  EXPECT_TRUE(comes_to("tend.copied_log", [&] { fs::remove(log_); }));
 }
 
 class IdleBesideACrowd : public Idle {
@@ -314,7 +314,7 @@ class IdleBesideACrowd : public Idle {
     const Database last = open_to_rest(options);
     crowd->signal(signal);
     ASSERT_TRUE(signal == SIGKILL ? crowd->is_killed() : crowd->stops());
-    EXPECT_TRUE(comes_to("tend.copied_log", [&] { delete_log(path_); }));
+    EXPECT_TRUE(comes_to("tend.copied_log", [&] { fs::remove(log_); }));
   }
 };
 

@@ -249,13 +249,13 @@ INSTANTIATE_TEST_SUITE_P(, SalvageOfHalfACheckpoint, testing::Values(1, 3, 5, 7)
 
 TEST_P(SalvageOfHalfACheckpoint, WithNoLog) {
   kill_in_a_checkpoint();
-  delete_log(path_);
+  fs::remove(path_ + "-commits");
   expect_no_row_made_up_or_dropped_in_silence();
 }
 
 TEST_P(SalvageOfHalfACheckpoint, PassesOffNoDroppedTablesRowsAsAnothers) {
   kill_in_a_checkpoint(true);
-  delete_log(path_);
+  fs::remove(path_ + "-commits");
   const SalvageReport report = salvage(path_, target_);
   for (const auto& [name, rows] : contents_of(target_)) {
     if (!name.starts_with("public") || !rows.contains("salary")) continue;
@@ -494,7 +494,7 @@ TEST_F(Salvage, FindsThePagesThatOnlyTheLogHas) {
 
 TEST_F(Salvage, WithoutTheLogLosesOnlyTheLatestCommitsAndSaysSo) {
   commit_and_crash(50);
-  delete_log(path_);
+  fs::remove(path_ + "-commits");
   EXPECT_THAT(salvage_honestly().losses.at(0).cause, HasSubstr("log is missing"));
   expected_.erase("late");
   EXPECT_TRUE(rescued_ == expected_);
@@ -689,7 +689,7 @@ TEST_F(Salvage, ListsEveryKeyIfTheLogIsLostWithTheRootThatItNamed) {
     database.checkpoint();
   });
   spoil_newest_root();
-  delete_log(path_);
+  fs::remove(path_ + "-commits");
   const SalvageReport report = salvage(path_, target_);
   EXPECT_TRUE(contents_of(target_) == expected_);
   EXPECT_THAT(report.losses, lists_all_of("second", is_unvouched));
@@ -836,7 +836,7 @@ TEST_F(Salvage, WithoutTheLogKeepsWhatCheckpointsStored) {
     for (const auto& row : expected_["late"]) put_rows(database, "late", {row});
     database.checkpoint();
   });
-  delete_log(path_);
+  fs::remove(path_ + "-commits");
   EXPECT_THAT(salvage_honestly().losses.at(0).cause, HasSubstr("log is missing"));
   EXPECT_TRUE(rescued_ == expected_);
 }

@@ -178,7 +178,7 @@ TEST_F(PagerTest, ACloseWithNoTimeStillSavesDeferredCommitsAndAShortBacklog) {
   ASSERT_TRUE(pager->outcomes().defer({number_of(pager->ordered())}));
   pager.reset();
 
-  test::delete_log(path_);
+  std::filesystem::remove(path_ + "-commits");
   pager.emplace(path_, tiny_options());
   expect_newest_pages(*pager, model_);
 }
@@ -301,7 +301,7 @@ TEST_F(PagerTest, RecoveryKeepsNoSegmentForAGenerationWhoseHeaderVanishesAsItRea
 
 TEST_F(PagerTest, ACrashedDatabaseWithoutItsLogIsRefused) {
   commit_and_crash(5);
-  test::delete_log(path_);
+  std::filesystem::remove(path_ + "-commits");
   EXPECT_EQ(error_of([&] { Pager pager(path_, tiny_options()); }), Errc::incompatible);
 }
 

@@ -90,8 +90,7 @@ TEST_F(Handing, NoFileBesideTheDatabaseHasANameThatOtherProgramsDeleteOrIsASocke
   put_rows(database, "t", {{"key", "second"}});
   std::vector<std::string> names;
   for (const auto& entry : fs::directory_iterator(dir_.path())) names.push_back(entry.path().filename());
-  EXPECT_THAT(names,
-              testing::UnorderedElementsAre("db", "db-commits", "db.wharf-link", "db-note", ".db-door"));
+  EXPECT_THAT(names, testing::UnorderedElementsAre("db", "db-commits", "db-note", ".db-door"));
   EXPECT_TRUE(fs::is_socket(door()));
   database.close();
   EXPECT_EQ(std::distance(fs::directory_iterator(dir_.path()), {}), 1);

@@ -27,9 +27,4 @@ class TempDir {
   std::string path_;
 };
 
-// By both its names.
-inline void delete_log(const std::string& database) {
-  for (const char* ending : {".wharf-link", "-commits"}) std::filesystem::remove(database + ending);
-}
-
 }  // namespace wharf::test

@@ -194,12 +194,6 @@ void rename_file(const Path& from, const Path& to) {
     fail_with(errno, from, concat("rename it to ", to.name()).c_str());
 }
 
-bool try_link(const Path& from, const Path& to) {
-  if (At::is_hidden(from)) return false;
-  const At source(from), target(to);
-  return linkat(source.directory, source.name, target.directory, target.name, 0) == 0;
-}
-
 bool remove_if_permitted(const Path& path) {
   if (At::is_hidden(path)) return false;
   const At at(path);

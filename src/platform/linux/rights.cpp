@@ -273,7 +273,7 @@ bool try_chown_in_child(int file, uint32_t uid, uint32_t gid) {
 }
 
 // The owner comes last, since root may lack the right to change the list of another's file.
-void take_rights(const Rights& wanted, int file, uint32_t umask, Chown under_a_filter, uint32_t names = 1) {
+void take_rights(const Rights& wanted, int file, uint32_t umask, Chown under_a_filter) {
   const auto list_of = [&](const Rights& copy) {
     AccessList list = list_for(wanted, copy);
     for (auto& [who, rights] : list) {
@@ -283,7 +283,7 @@ void take_rights(const Rights& wanted, int file, uint32_t umask, Chown under_a_f
   };
   Rights own = rights_of(file);
   // Under another name it may be somebody else's file, which root must not give away.
-  const bool is_linked = own.links > names;
+  const bool is_linked = own.links > 1;
   if (is_linked && own.uid != wanted.uid && own.uid != geteuid()) return;
   const bool other_owner = !is_linked && own.uid != wanted.uid && wanted.uid != no_id;
   const auto try_chown = [&](uint32_t uid, uint32_t gid) {
@@ -332,9 +332,9 @@ bool shuts_out(const Rights& model, uint32_t uid) {
 
 }  // namespace
 
-void copy_rights(int model, int file, uint32_t names) {
+void copy_rights(int model, int file) {
   if (!seems_to_have_rights_of(model, file))
-    take_rights(certain_rights_of(model), file, 0, Chown::if_root_must, names);
+    take_rights(certain_rights_of(model), file, 0, Chown::if_root_must);
 }
 
 void copy_rights_to_successor(int model, int file) {
@@ -363,9 +363,8 @@ bool may_be_unmapped(uint32_t owner, int directory) {
          !probe.open([&] { return openat(directory, ".", O_RDONLY | O_NOATIME | O_CLOEXEC); });
 }
 
-void File::copy_certain_rights(const File& model, uint32_t names) const {
-  take_rights(certain_rights_of(model.checked_descriptor()), checked_descriptor(), 0, Chown::if_root_must,
-              names);
+void File::copy_certain_rights(const File& model) const {
+  take_rights(certain_rights_of(model.checked_descriptor()), checked_descriptor(), 0, Chown::if_root_must);
 }
 
 bool File::has_other_readers_than(const File& model) const {

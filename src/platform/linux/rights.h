@@ -12,7 +12,7 @@ namespace wharf::platform {
 // Gives a file the owner, group and access list of `model`, as far as this user may. An owner or group that the file
 // cannot have is named in its list. Nobody gains a right that the model denies them, except that the file's owner can
 // always read and write it.
-void copy_rights(int model, int file, uint32_t names = 1);
+void copy_rights(int model, int file);
 // The same for a file that will take the model's place.
 void copy_rights_to_successor(int model, int file);
 // The same from the last of `sources`, less what the umask, another source or the `replaced` file denies. Nor do those
