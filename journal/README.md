@@ -206,5 +206,6 @@ then, so go by [the manual](../README.md#documents) for how Wharf works today. [
 | [porting-trial](porting-trial.md) | A newcomer installs each package, ports a program to it, and runs that under faults |
 | [on-call-drill](on-call-drill.md) | A newcomer finds six hidden faults with the status commands and the docs |
 | [losses-that-stay](losses-that-stay.md) | Why each known loss has no cure |
+| [stops-that-stay](stops-that-stay.md) | Why some stops on bad and full disks have none either |
 | [standbys-independent-check](standbys-independent-check.md) | Standbys against their promises |
 | [standbys-and-history-check-of-0.6](standbys-and-history-check-of-0.6.md) | Standbys, the archive and the feed of release 0.6 against their promises |
