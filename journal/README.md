@@ -196,6 +196,7 @@ then, so go by [the manual](../README.md#documents) for how Wharf works today. [
 | [system-calls](system-calls.md) | Each system call against its manual page |
 | [library-calls](library-calls.md) | Sockets, mappings and libraries against their manuals |
 | [promises-against-the-brief](promises-against-the-brief.md) | Where the documents promised too little, or disagreed |
+| [contradictions-of-0.6](contradictions-of-0.6.md) | The same for 0.6, and which exceptions went with their bugs |
 | [everyday-trouble](everyday-trouble.md) | What people do to a live database's files |
 | [bugs-from-the-search-of-format-3](bugs-from-the-search-of-format-3.md) | The first wide search of format 3 |
 | [search-of-0.6](search-of-0.6.md) | The search of 0.6, and a check that was wrong five times in six |

@@ -1,6 +1,6 @@
 # The losses that stay, looked at again
 
-**The problem.** Nine rows of [the known issues](../README.md#known-issues) lose data or answer wrongly. Some of their reasons dated from format 2, one was no proof,
+**The problem.** Ten rows of the known issues of 0.6 lost data or answered wrongly. Some of their reasons dated from format 2, one was no proof,
 and most had no script. Each was weighed again for 0.6. None was cured.
 
 Two reasons stand as they were: those of [a whole folder from before the quorum](standbys-old-files.md#what-no-fix-can-cure) and of [a torn copy of format 1](format-3.md#a-torn-copy-of-format-1-cannot-be-detected).

@@ -94,8 +94,8 @@ struct RestoreOptions {
 // is a full backup and then its increments in order, or only increments if `target` came from a restore
 // and has not been written since.
 //
-// Errc::busy while the target is open anywhere. Errc::invalid_argument for backups that are out of
-// order, and for a target that has been written or has other or newer data, unless it is to be replaced.
+// Errc::busy while the target is open anywhere, except by onlookers. Errc::invalid_argument for backups that are
+// out of order, and for a target that has been written or has other or newer data, unless it is to be replaced.
 WHARF_API BackupInfo restore(const std::vector<std::filesystem::path>& files,
                              const std::filesystem::path& target, const RestoreOptions& options = {});
 // The same from backups that follow one another in one stream.

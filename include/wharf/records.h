@@ -1,7 +1,7 @@
 // Records: tables with typed columns, compound keys, indexes and expiry (docs/guide/records.md).
 //
 // They are stored as rows of ordinary tables, so they share transactions with plain rows, and two transactions
-// conflict only if they touch the same records. A call that fails has changed nothing.
+// conflict only if they touch the same records. A call that fails has changed no record.
 #pragma once
 
 #include <variant>
@@ -116,6 +116,7 @@ class WHARF_API Records {
  public:
   // Creates the table, or gives it the columns and indexes of `definition` that it lacks, beside live writers.
   // For example: "id integer primary key, email text not null unique, joined real, index(joined)".
+  // If a new index is refused, the new columns stay, since other programs may have filled them meanwhile.
   static Records define(Database& database, std::string_view name, std::string_view definition);
   static Records open(Snapshot& snapshot, std::string_view name);  // Errc::not_found if there is none
   static std::vector<std::string> names(Snapshot& snapshot);

@@ -95,8 +95,8 @@ class WHARF_API Cursor {
 
 // An unchanging view of the database: a prefix of the commit order that holds every commit which had
 // returned when it began, deferred ones once they were durable. It holds up no writer, however long it
-// lives, unless its user cannot write the files. Taking one waits only to settle a commit that this process was told
-// is in doubt, or that was not yet durable when this handle was opened.
+// lives. Taking one waits only to settle a commit in doubt, for a flush that Sees::ordered_for_all asks for, or in a
+// cluster to learn that its host is current.
 class WHARF_API Snapshot {
  public:
   Snapshot(Snapshot&&) noexcept;
@@ -323,7 +323,8 @@ class WHARF_API Database {
   // main file and resets the log. Never needed; it happens by itself.
   void checkpoint();
 
-  // What this database is in its cluster. On a standby, every write fails with Errc::not_primary.
+  // What this database is in its cluster. On a standby, every write fails with Errc::not_primary, but first
+  // waits up to 2 s for an election if the host has only just been the primary.
   [[nodiscard]] RoleInfo role();
   // False if it is still a standby at the timeout. The handle need not be opened again.
   [[nodiscard]] bool wait_until_primary(std::chrono::nanoseconds timeout);
