@@ -31,3 +31,6 @@ Leaving versions in bundles once the past is full was considered too. A line has
 That was built for format 3, whose trays take what a line has no place for (commit 5aa3b04cf). With the limit on one part cut to a 32nd, the script's load lost its snapshots after 71 of them before, and after 279 with the change.
 So it too only moves the bug, since a piece takes all of a group's tray at once. The bundles also escape the count that `retained_bytes_max` limits, which said 34 MiB of 134. It was taken out.
 A past that links to an older one was not built. It needs a new flag in the format, and the free space, the audit and compaction would have to read pasts to learn which blocks a line has.
+
+That was weighed again for 0.7, and again not built. A link that could not be read would hide blocks from the free space and from compaction, and release 0.6 would not see them in a file that a crash had left.
+So it needs a new format, and it would put stored data at risk to cure an error that loses none.
