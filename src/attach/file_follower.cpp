@@ -175,6 +175,12 @@ bool FileFollower::is_as_last_seen(const AtEnd& at_end) const {
          (!needs_log_ || glance_at_log_note(files_.main(), log_.region().header().database_id) <= end);
 }
 
+LogPosition FileFollower::as_seen_now(LogPosition position) {
+  catch_up();
+  const std::lock_guard lock(mutex_);
+  return !needs_log_ && position == floor_ ? std::min(position, state_.end().position) : position;
+}
+
 // While its session lasts, a newcomer may mark the file in use again, and go on below the closed mark's floor. So may a
 // recovery, if that mark is lost. Until neither can happen, the position is an earlier one with the same rows. It must not lie
 // before the root's target, below which snapshots have expired, nor before any backup of that epoch.

@@ -42,6 +42,7 @@ class LaterWatch final : public ops::Watch {
 
   Change catch_up() override {
     if (!watch_) {
+      if (!is_token(after_)) after_ = number_of(ops::position_for(database_, after_));
       const LogPosition seen = pager_.confirmed();
       if (!is_token(after_)) txn::check_position(pager_, LogPosition{after_});
       if (is_token(after_) ? !database_.poll({after_}) : LogPosition{after_} > seen)

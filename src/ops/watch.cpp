@@ -384,9 +384,10 @@ std::unique_ptr<Watch> watch_rows(Pager& pager, Table table, const Range& keys, 
 
 // The C and Python interfaces give out a ticket as its token.
 LogPosition position_for(Database& database, Position after) {
-  if (!is_token(after)) return LogPosition{after};
-  const Log& log = Database::State::engine_behind(database).pager().log();
-  return position_after(log, database.point_of({after}).number);
+  const Pager& pager = Database::State::engine_behind(database).pager();
+  if (is_token(after)) return position_after(pager.log(), database.point_of({after}).number);
+  Lookout* const lookout = pager.files().lookout();
+  return lookout != nullptr ? lookout->as_seen_now(LogPosition{after}) : LogPosition{after};
 }
 
 bool await_progress(Pager& pager, LogPosition seen, const Deadline& deadline) {

@@ -24,6 +24,8 @@ class Lookout {
   // The same, for a reader that has its snapshot. Commits that the disk has failed to store are then no error.
   virtual void catch_up_with_roots() = 0;
   virtual bool has_session() const = 0;  // whether any handle that can write may have the database open
+  // A closed file has a lower position while a session has it open. This gives that for the higher, and leaves any other.
+  virtual LogPosition as_seen_now(LogPosition position) = 0;
 
   // These have checkpoints keep the versions that a snapshot sees, until let_go. The first catches up, and holds the
   // confirmed position. The second is false if a checkpoint is known to have passed the position.

@@ -277,5 +277,15 @@ TEST_F(Onlooker, ItsFeedWakesForAWriterThatCameAndWentBetweenTwoLooks) {
   EXPECT_TRUE(watch->catch_up());
 }
 
+TEST_F(Onlooker, WaitsFromItsPositionOnAClosedFileOnceAWriterHasOpenedThat) {
+  const Position seen = onlooker().snapshot().position();
+  const Database service = writer();
+  Database reader = onlooker();
+  const Change none = wait_for_change(reader, reader.table("t"), {}, seen, 0s);
+  EXPECT_FALSE(none);
+  put_rows(service, "t", {{"new", "row"}});
+  for (const Position after : {seen, none.position}) EXPECT_TRUE(wait_for_change(reader, reader.table("t"), {}, after, 30s));
+}
+
 }  // namespace
 }  // namespace wharf::test
