@@ -9,6 +9,7 @@
 #include "history/tokens.h"
 #include "pager/standby.h"
 #include "txn/bookmarks.h"
+#include "txn/first_values.h"
 #include "txn/update.h"
 
 namespace wharf::txn {
@@ -134,6 +135,7 @@ class Batch final : public PendingCommit {
     const ScopeExit let_go([&]() noexcept { bookmarks_.clear(); });
     // Only a member that comes before any write needs the epoch of what was seen.
     seen_ = {0, committer().seen_commit()};
+    FirstValues first_values;
     for (building_ = 0; building_ < size_; ++building_) {
       const bool is_fresh = !still_holds(runs_[building_], draft);
       if (is_fresh && !run_body(draft)) return;
@@ -146,6 +148,7 @@ class Batch final : public PendingCommit {
       const WriteSet& writes = workspace_.writes_of(building_);
       if (engine_.claims().has_elder(writes, rank_, is_fresh, claims_seen_[building_]))
         return cut_before(building_);
+      if (!first_values.try_add(workspace_, writes)) return cut_before(building_, 0);
       add_small_commit(
           workspace_, workspace_.view().catalog, writes, events_[building_],
           {.first = first_part(), .end = first_part() + parts_per_member, .bookmarks = &bookmarks_});

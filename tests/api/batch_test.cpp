@@ -59,6 +59,32 @@ TEST_F(Batches, OneThatWritesNothingHasTheTicketOfWhatItSaw) {
   EXPECT_EQ(rows()["n"], counter(2));
 }
 
+TEST_F(Batches, AWatcherHearsOfAChangeThatALaterOneUndoes) {
+  const std::string long_value(10'000, 'a');
+  db().update([&](Transaction& transaction) {
+    transaction.put(table_, "short", "off");
+    transaction.put(table_, "long", long_value);
+    transaction.add(table_, "n", 5);
+  });
+  const auto is_heard = [&](Bytes key, const Body& body) {
+    const Position seen = db().snapshot().position();
+    many(2, body);
+    return wait_for_change(db(), table_, Range::prefix(key), seen, {}).kind == Change::Kind::certain;
+  };
+  EXPECT_TRUE(is_heard("short", [&](Transaction& transaction, size_t index) {
+    transaction.put(table_, "short", index == 0 ? "on" : "off");
+  }));
+  EXPECT_TRUE(is_heard("long", [&](Transaction& transaction, size_t index) {
+    transaction.put(table_, "long", index == 0 ? "" : long_value);
+  }));
+  EXPECT_TRUE(is_heard("n", [&](Transaction& transaction, size_t index) {
+    transaction.add(table_, "n", index == 0 ? 1 : -1);
+  }));
+  EXPECT_TRUE(is_heard("absent", [&](Transaction& transaction, size_t index) {
+    index == 0 ? transaction.put(table_, "absent", "") : transaction.erase(table_, "absent");
+  }));
+}
+
 TEST_F(Batches, AnotherCommitRerunsOnlyTheBodiesThatItDisturbs) {
   load(numbered_rows(3000, 100));
   Database other = Database::open(path());
