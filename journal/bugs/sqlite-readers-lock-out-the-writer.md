@@ -9,3 +9,5 @@ A tester, which is a model, found this in release 0.6.0. Beside 48 workers that 
 **Test.** `sqlite.Locks.AWriterPassesALineOfTransactionsThatOnlyRead`. It fails without the fix.
 
 **Cost.** Behind such readers, writers may not be served in the order of their coming. The next write after a query has lost its turns can be refused, as on SQLite.
+
+**A fault of that fix,** which another model found: a writer is tentative too while it waits for the last flush. So on a slow disk all writers left the line, and up to 13% were refused. Only time in which no commit awaits its confirmation now counts. Test: `api.Exclusive.TentativeOnesThatWaitForAFlushAreNotPassed`, which fails without that.

@@ -5,6 +5,7 @@
 #include "base/hooks.h"
 #include "base/scope_exit.h"
 #include "log/log.h"
+#include "shared/confirmed.h"
 #include "shared/spinner.h"
 #include "shared/waiting.h"
 
@@ -89,21 +90,25 @@ void ExclusiveGate::acquire(const Deadline& deadline, bool tentatively, bool may
 // Staying awake pays only behind quick transactions, and we take those ahead to be like our own. One whose time is up
 // tries an open gate out of turn, since those ahead may all be dead.
 void ExclusiveGate::wait_in_line(GatePlace& place, const Deadline& deadline, bool may_pass) {
-  Nanos held_up = 0;  // by tentative holders
+  // A tentative holder may be waiting for the last commit's flush, and then write.
+  const auto is_held_idly = [&] {
+    return may_pass && (region_->gate.holder.load() & tentative_bit) != 0 &&
+           confirmed(region_).position >= region_->log.head.key();
+  };
+  Nanos held_up = 0;
   const Spinner spinner(region_->flush.spin);
   const auto is_at_front = [&] { return place.is_at_front(); };
   for (bool may_spin = typical_hold_ < line_spin_max / 2; !is_at_front();) {
     const uint64_t holder = region_->gate.holder.load();
     if (holder == 0 && deadline.passed()) return;
-    if (held_up >= tentative_hold_max) return;
+    if (held_up >= tentative_hold_max) return reached("exclusive.leaves_line");
     if (holder != 0 && !try_evict(holder, deadline.passed())) check(deadline, holder);
     if (place.is_near_front() && std::exchange(may_spin, false) && spinner.is_allowed()) {
       spinner.until(is_at_front, line_spin_max);
     } else {
-      const bool counts = may_pass && (holder & tentative_bit) != 0;
-      if (counts) held_up -= platform::now();
+      const std::optional<Nanos> idle_at = is_held_idly() ? std::optional(platform::now()) : std::nullopt;
       place.rest(std::max(deadline.left(), probe_after));
-      if (counts) held_up += platform::now();
+      if (idle_at && is_held_idly()) held_up += platform::now() - *idle_at;
     }
   }
 }

@@ -74,6 +74,40 @@ TEST_F(Exclusive, ATentativeOneLetsOthersInAndThenOnlyReads) {
   EXPECT_EQ(rows(), (Rows{{"key", "new"}}));
 }
 
+TEST_F(Exclusive, TentativeOnesThatWaitForAFlushAreNotPassed) {
+  put("key", "old");
+  const auto take_turn = [&](bool passes) {
+    return db().begin_exclusive({.sees = Sees::ordered, .tentative = true, .passes_tentative = passes});
+  };
+  std::atomic<bool> is_disk_slow = true, has_left = false;
+  std::atomic<int> in_line = 0;
+  static thread_local bool is_counted = false;
+  const auto count = [&] { in_line += std::exchange(is_counted, true) ? 0 : 1; };
+  instrumented::on_step([&](std::string_view step) {
+    if (step == "flush.before_write") is_disk_slow.wait(true);
+    if (step == "exclusive.sleeps_in_line") count();
+    if (step == "exclusive.leaves_line") has_left = true;
+  });
+  const Ticket ticket =
+      db().update_deferred([&](Transaction& transaction) { transaction.put(table_, "key", "new"); });
+  {
+    const Transaction first = take_turn(false);
+    std::array<std::optional<Transaction>, 3> others;
+    std::vector<std::jthread> threads;
+    threads.reserve(others.size());
+    for (auto& other : others) threads.emplace_back([&] { other = take_turn(false), count(); });
+    while (in_line < std::ssize(others)) std::this_thread::yield();
+    take_turn(true).rollback();
+  }
+  is_disk_slow = false;
+  is_disk_slow.notify_all();
+  db().wait(ticket);
+  db().close();
+  instrumented::on_step(nullptr);
+  EXPECT_FALSE(has_left);
+  reopen();
+}
+
 TEST_F(Exclusive, AConfirmedOneIsWaitedFor) {
   Transaction first = db().begin_exclusive({.tentative = true});
   Transaction second = db().begin_exclusive({.tentative = true});
