@@ -284,7 +284,8 @@ TEST_F(Onlooker, WaitsFromItsPositionOnAClosedFileOnceAWriterHasOpenedThat) {
   const Change none = wait_for_change(reader, reader.table("t"), {}, seen, 0s);
   EXPECT_FALSE(none);
   put_rows(service, "t", {{"new", "row"}});
-  for (const Position after : {seen, none.position}) EXPECT_TRUE(wait_for_change(reader, reader.table("t"), {}, after, 30s));
+  for (const Position after : {seen, none.position})
+    EXPECT_TRUE(wait_for_change(reader, reader.table("t"), {}, after, 30s));
 }
 
 }  // namespace

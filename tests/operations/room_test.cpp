@@ -585,6 +585,30 @@ TEST_F(SmallDisk, ThatIsFullRunsAnUpdateAgainWhoseSnapshotHasExpired) {
   });
 }
 
+TEST_F(SmallDisk, ThatIsFullRunsABodyAgainThatRolledBackAfterAnExpiry) {
+  on_disk("size=12m", [&] {
+    Database database = open();
+    const Table table = database.table("t");
+    insert_until_full(database, 100);
+    fill_disk();
+    int runs = 0;
+    database.update([&](Transaction& txn) {
+      const auto overtake = [&] {
+        Database other = open();
+        put_rows(other, "t", {{key_of(5000), patterned(100, 1)}});
+        other.checkpoint();
+      };
+      if (runs++ == 0) {
+        EXPECT_TRUE(Child(overtake).succeeds());
+      }
+      const auto copy = [&] { txn.put(table, key_of(0), txn.get(table, key_of(5000)).value()); };
+      if (caught(copy, Errc::snapshot_expired)) txn.rollback();  // as Node and asyncio do
+    });
+    database.close();
+    EXPECT_EQ(contents_of(path_, options_)["t"][key_of(0)], patterned(100, 1));
+  });
+}
+
 TEST_F(SmallDisk, WithNoFreePageTakesTheEraseOfALongRange) {
   on_disk("size=12m", [&] {
     Database database = open();
