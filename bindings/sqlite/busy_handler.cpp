@@ -27,12 +27,15 @@ std::chrono::nanoseconds BusyHandler::more_time() const {
 }
 
 // A handler that has given up, or that sleeps by itself, grants less than `wait_min`.
-void BusyHandler::charge(std::chrono::nanoseconds waited) const {
-  while (waited >= wait_min) {
+std::optional<std::chrono::nanoseconds> BusyHandler::charge(std::chrono::nanoseconds waited) const {
+  std::chrono::nanoseconds taken{};
+  while (waited - taken >= wait_min) {
     const std::chrono::nanoseconds granted = more_time();
-    if (granted < wait_min) return;
-    waited -= granted;
+    if (granted == 0ns) return std::nullopt;
+    if (granted < wait_min) return waited;
+    taken += granted;
   }
+  return taken;
 }
 
 bool BusyHandler::skips_sleep(int microseconds) {

@@ -5,14 +5,15 @@
 #pragma once
 
 #include <chrono>
+#include <optional>
 
 namespace wharf::sqlite {
 
 struct BusyHandler {
   // Calls it. Zero once it gives up.
   std::chrono::nanoseconds more_time() const;
-  // Takes time that was spent in another wait off the busy timeout.
-  void charge(std::chrono::nanoseconds waited) const;
+  // Takes time that was spent in another wait off the busy timeout. Returns how much it took, or nothing once that is up.
+  std::optional<std::chrono::nanoseconds> charge(std::chrono::nanoseconds waited) const;
   // For the VFS's xSleep. False if this thread is to sleep after all.
   static bool skips_sleep(int microseconds);
 

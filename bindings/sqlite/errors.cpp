@@ -10,6 +10,7 @@ namespace {
 int code_for(Errc cause, int io_error) {
   switch (cause) {
     case Errc::busy:
+    case Errc::interrupted:  // by a ClusterWait
       return SQLITE_BUSY;
     case Errc::no_space:
     case Errc::limit_exceeded:

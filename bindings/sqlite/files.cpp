@@ -112,10 +112,12 @@ bool is_on_wharf(const sqlite3_file* main) {
   return main->pMethods == &main_methods;
 }
 
+// A file control would take the main database's mutex (see LockingMode::note_connection).
 MainFile* main_file_of(sqlite3* connection) {
-  sqlite3_file* main = nullptr;
-  sqlite3_file_control(connection, nullptr, SQLITE_FCNTL_FILE_POINTER, static_cast<void*>(&main));
-  return main != nullptr && is_on_wharf(main) ? &main_of(main) : nullptr;
+  const char* const name = sqlite3_db_filename(connection, nullptr);
+  if (name == nullptr || *name == '\0') return nullptr;
+  sqlite3_file* const main = sqlite3_database_file_object(sqlite3_filename_journal(name));
+  return is_on_wharf(main) ? &main_of(main) : nullptr;
 }
 
 void open_journal(sqlite3_file* main, sqlite3_file* file) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <string_view>
 #include <utility>
 
 namespace wharf::sqlite {
@@ -50,6 +51,13 @@ sqlite3_stmt* running_statement(sqlite3* connection) {
   return query;
 }
 
+// VACUUM attaches its copy under such a name, and runs a BEGIN of its own.
+bool is_vacuuming(sqlite3* connection) {
+  int last = 0;
+  while (sqlite3_db_name(connection, last + 1) != nullptr) ++last;
+  return std::string_view(sqlite3_db_name(connection, last)).starts_with("vacuum_");
+}
+
 bool has_other_files(sqlite3* connection) {
   constexpr int first_attached = 2;
   return sqlite3_db_name(connection, first_attached) != nullptr ||
@@ -72,7 +80,8 @@ Intent Forecast::begin(sqlite3* connection) {
   }
   if (sqlite3_stmt_readonly(statement) == 0) {
     is_unsure_ = has_other_files(connection);
-    return is_unsure_ && !was_refused ? Intent::reads : Intent::writes;
+    if (!is_unsure_ || was_refused) return Intent::writes;
+    if (is_vacuuming(connection)) return Intent::reads;
   }
   if (stands_alone) return Intent::reads;
   const uint16_t reads = reads_after(first_query_.emplace(hash_of(sqlite3_sql(statement))));

@@ -22,7 +22,7 @@ class Forecast {
  public:
   Intent begin(sqlite3* connection);
   void note_write();
-  // A backup writes with no statement to show it, and a statement may write to another file alone. Those are taken to read
+  // A backup writes with no statement to show it, and a statement may write to another file alone. Those pass for queries
   // until they are refused. They may then be about to try again, and must not be mistaken twice.
   void note_refusal() { was_refused_ = is_unsure_; }
   void end(bool held_others_up);

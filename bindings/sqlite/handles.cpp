@@ -8,6 +8,7 @@
 
 #include "common/environment.h"
 #include "common/label.h"
+#include "sqlite/cluster_wait.h"
 #include "sqlite/errors.h"
 
 namespace wharf::sqlite {
@@ -56,6 +57,7 @@ Handle::Handle(const char* path, bool read_only, bool create) {
         Database::open(path, {.create = create,
                               .read_only = read_only,
                               .timeout = disk_timeout,
+                              .interrupted = ClusterWait::is_over,
                               .allow_network_file_system = environment_allows_network_file_system(),
                               .use_socket = sandbox_allows_sockets(),
                               .local_reads = local_reads_from_environment(),

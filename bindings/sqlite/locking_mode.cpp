@@ -36,10 +36,17 @@ uint32_t page_lookups(sqlite3* connection) {
 
 }  // namespace
 
-void keep_locking_normal(sqlite3* connection) {
+void LockingMode::note_connection() {
+  const std::lock_guard lock(calling_sqlite_);
+  ++connections_;
+}
+
+void LockingMode::keep_normal(sqlite3* connection) {
   constexpr int first_attached = 2;
   if (sqlite3_db_name(connection, first_attached) == nullptr) return;
   if (main_file_of(connection) != nullptr) return;
+  const std::lock_guard lock(calling_sqlite_);
+  if (connections_ > 1) return;
   for (int index = first_attached; const char* const name = sqlite3_db_name(connection, index); ++index) {
     if (sqlite3_file_control(connection, name, set_locking_normal_control, const_cast<char*>(name)) ==
         SQLITE_MISUSE)
@@ -54,18 +61,29 @@ int LockingMode::set_normal(sqlite3* connection, const char* name) {
   pragma_start_ = start.str();
   int code = apply_pragma(connection, (pragma_start_ + "locking_mode = normal").c_str());
   if (code == SQLITE_OK) code = apply_pragma(connection, (pragma_start_ + "mmap_size = 1").c_str());
+  // This fails, and is made up for at the next lock, if SQLite would have to read a schema for it.
+  if (code == SQLITE_OK) apply_pragma(connection, (pragma_start_ + "cache_size = 0").c_str());
   return code != SQLITE_OK && answers_exclusive(connection, "pragma locking_mode") ? SQLITE_MISUSE
                                                                                    : SQLITE_OK;
 }
 
 // Each request leads to one look-up in SQLite's cache. A transaction starts with one more, of the first page.
 void LockingMode::note_fetch(sqlite3* connection) {
-  if (pragma_start_.empty()) return;
+  if (!is_watched()) return;
   const uint32_t lookups = page_lookups(connection);
   if (std::exchange(expected_lookups_, lookups + 1) == lookups) return;
-  if (!answers_exclusive(connection, pragma_start_ + "locking_mode")) return;
+  const std::lock_guard lock(calling_sqlite_);
+  if (connections_ <= 1 && answers_exclusive(connection, pragma_start_ + "locking_mode")) refuse(connection);
+}
+
+// SQLite holds that page for the whole of a transaction.
+void LockingMode::note_read_of_first_page(sqlite3* connection) {
+  if (std::exchange(has_read_first_page_, true) && is_watched()) refuse(connection);
+}
+
+void LockingMode::refuse(sqlite3* connection) {
   expected_lookups_.reset();
-  keep_locking_normal(connection);
+  keep_normal(connection);
   fail_exclusive();
 }
 

@@ -5,6 +5,7 @@
 
 #include "sqlite/errors.h"
 #include "sqlite/files.h"
+#include "sqlite/header.h"
 
 namespace wharf::sqlite {
 namespace {
@@ -28,13 +29,14 @@ MainFile::MainFile(const char* path, int flags)
   if (never_locks) file_.open(snapshot_.emplace(handle_.database().snapshot()));
 }
 
-// SQLite reads the header before it has any lock.
+// SQLite reads the header as it opens the file, before it names the connection. It takes that only as a hint of the page size.
 void MainFile::with_view(const auto& use) {
   if (writer_) return use(*writer_);
   if (snapshot_) return use(*snapshot_);
   if (level_ != SQLITE_LOCK_NONE)
     throw Error(Errc::io, path_ + ": this query's transaction could not be ended; run the query again");
-  Snapshot brief = handle_.database().snapshot();
+  Snapshot brief = connection_ == nullptr ? handle_.database().snapshot(Freshness::local())
+                                          : handle_.database().snapshot();
   file_.open(brief);
   use(brief);
 }
@@ -52,6 +54,10 @@ std::optional<Transaction> MainFile::take_writer() {
 }
 
 int MainFile::read(std::span<char> out, uint64_t offset) {
+  if (offset == 0 && out.size() > header::bytes && level_ != SQLITE_LOCK_NONE && connection_ != nullptr) {
+    const auto note = [&] { return locking_mode_.note_read_of_first_page(*connection_), SQLITE_OK; };
+    if (const int code = guarded(SQLITE_IOERR_LOCK, note)) return code;
+  }
   with_view([&](Snapshot& view) { file_.read(view, offset, out); });
   if (level_ != SQLITE_LOCK_NONE) caches_.show(file_, offset, out);
   return offset + out.size() <= file_.size() ? SQLITE_OK : SQLITE_IOERR_SHORT_READ;
@@ -84,14 +90,14 @@ int MainFile::lock(int level) {
   return code;
 }
 
-// SQLite tries again after SQLITE_BUSY, and would count a wait for the disk or for other hosts as one short try.
 int MainFile::begin() {
+  if (is_applying_pragma()) return SQLITE_LOCKED;  // it may have been called from a lock of this very file
   snapshot_.reset();
-  if (connection_ != nullptr) keep_locking_normal(*connection_);
-  const Clock::time_point began_at = Clock::now();
-  std::chrono::nanoseconds granted{};
+  locking_mode_.note_lock();
+  if (connection_ != nullptr) locking_mode_.keep_normal(*connection_);
+  ClusterWait wait(handle_.database(), busy_handler_);
   const int code = guarded(SQLITE_IOERR_LOCK, [&] {
-    if (!try_take_turn(granted)) {
+    if (!try_take_turn(wait)) {
       Snapshot snapshot = handle_.database().snapshot();
       file_.open(snapshot);
       snapshot_ = std::move(snapshot);
@@ -99,7 +105,7 @@ int MainFile::begin() {
     caches_.note_lock(file_);
     return SQLITE_OK;
   });
-  if (code == SQLITE_BUSY) busy_handler_.charge(Clock::now() - began_at - granted);
+  if (code == SQLITE_BUSY) wait.charge();
   return code;
 }
 
@@ -110,18 +116,14 @@ bool MainFile::is_query_only() const {
 }
 
 // A query is never refused for want of a turn that it may not need, and does not wait for its own thread.
-bool MainFile::try_take_turn(std::chrono::nanoseconds& granted) {
+bool MainFile::try_take_turn(ClusterWait& wait) {
   if (read_only_ || connection_ == nullptr || is_query_only()) return false;
   const Intent intent = forecast_.begin(*connection_);
   if (intent == Intent::reads || (forecast_.began_with_query() && handle_.this_thread_is_writing()))
     return false;
   const Clock::time_point asked_at = Clock::now();
   const auto give_up_at = intent == Intent::writes ? Clock::time_point::max() : asked_at + guess_wait_max;
-  const auto more_time = [&] {
-    const std::chrono::nanoseconds more = Clock::now() < give_up_at ? busy_handler_.more_time() : 0ns;
-    granted += more;
-    return more;
-  };
+  const auto more_time = [&] { return Clock::now() < give_up_at ? wait.more_time() : 0ns; };
   try {
     const bool has_turn = try_begin_writing(more_time);
     // A query that has led to a write loses its turns only in a crowd.
@@ -165,6 +167,7 @@ int MainFile::reserve() {
   if (writer_ && writer_->confirm()) return SQLITE_OK;
   if (writer_) become_reader();
   const StoredFile seen = file_;
+  const ClusterWait wait(handle_.database(), busy_handler_);
   const int code = guarded(SQLITE_IOERR_LOCK, [&] {
     if (!try_begin_writing([] { return 0ns; })) return SQLITE_BUSY;
     return file_.version() == seen.version() && writer().confirm() ? SQLITE_OK : SQLITE_BUSY_SNAPSHOT;
@@ -205,7 +208,7 @@ int MainFile::commit() {
   if (!writer_) return SQLITE_OK;
   const int code = guarded(SQLITE_IOERR_WRITE, [&] {
     Transaction ending = take_writer().value();
-    if (connection_ != nullptr) keep_locking_normal(*connection_);
+    if (connection_ != nullptr) locking_mode_.keep_normal(*connection_);
     file_.prepare_commit(ending);
     snapshot_ = ending.commit_and_read();
     caches_.note_commit(file_);
@@ -230,13 +233,14 @@ int MainFile::control(int operation, void* argument) {
     case SQLITE_FCNTL_SYNC:  // its argument names a super-journal
       return argument != nullptr ? commit_beside_other_files() : SQLITE_OK;
     case SQLITE_FCNTL_PDB:
-      connection_ = static_cast<sqlite3**>(argument);
+      locking_mode_.note_connection();
+      if (connection_ == nullptr) connection_ = static_cast<sqlite3**>(argument);
       return SQLITE_OK;
     case SQLITE_FCNTL_BUSYHANDLER:
       std::memcpy(&busy_handler_, argument, sizeof busy_handler_);
       return SQLITE_OK;
     case SQLITE_FCNTL_PRAGMA:
-      return pragmas_.answer(*connection_, static_cast<char**>(argument));
+      return pragmas_.answer(*connection_, static_cast<char**>(argument), !locking_mode_.is_watched());
     case set_locking_normal_control:
       return locking_mode_.set_normal(*connection_, static_cast<const char*>(argument));
     case SQLITE_FCNTL_HAS_MOVED:

@@ -12,6 +12,7 @@
 
 #include "sqlite/busy_handler.h"
 #include "sqlite/caches.h"
+#include "sqlite/cluster_wait.h"
 #include "sqlite/forecast.h"
 #include "sqlite/handles.h"
 #include "sqlite/locking_mode.h"
@@ -42,7 +43,7 @@ class MainFile {
  private:
   int begin();
   bool is_query_only() const;
-  bool try_take_turn(std::chrono::nanoseconds& granted);
+  bool try_take_turn(ClusterWait& wait);
   bool try_begin_writing(const std::function<std::chrono::nanoseconds()>& more_time);
   int reserve();
   int commit();

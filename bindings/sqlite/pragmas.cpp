@@ -18,10 +18,12 @@ bool is_one_of(const char* text, std::initializer_list<const char*> words) {
 
 }  // namespace
 
-int Pragmas::answer(sqlite3* connection, char** words) {
+int Pragmas::answer(sqlite3* connection, char** words, bool may_cache) {
   if (is_own_pragma) return SQLITE_NOTFOUND;
   const char* const name = words[1];
   const char* const value = words[2];
+  if (!may_cache && value != nullptr && is_one_of(name, {"cache_size", "default_cache_size"}))
+    return SQLITE_OK;
   const char* answer = nullptr;
   if (is_word(name, "journal_mode")) {
     // Programs ask for these two by habit, and some check the answer. Savepoints need the journal that OFF would drop.
@@ -43,6 +45,10 @@ int Pragmas::answer(sqlite3* connection, char** words) {
   if (answer == nullptr) return SQLITE_NOTFOUND;
   words[0] = sqlite3_mprintf("%s", answer);
   return words[0] != nullptr ? SQLITE_OK : SQLITE_NOMEM;
+}
+
+bool is_applying_pragma() {
+  return is_own_pragma;
 }
 
 int apply_pragma(sqlite3* connection, const char* pragma) {

@@ -1,6 +1,8 @@
 // The pragmas that mean something else on Wharf.
 #pragma once
 
+#include <atomic>
+
 #include "sqlite/api.h"
 
 namespace wharf::sqlite {
@@ -9,15 +11,16 @@ namespace wharf::sqlite {
 class Pragmas {
  public:
   // For SQLITE_FCNTL_PRAGMA.
-  int answer(sqlite3* connection, char** words);
+  int answer(sqlite3* connection, char** words, bool may_cache);
   bool is_query_only() const { return query_only_; }
 
  private:
   const char* pretended_journal_mode_ = "wal";
-  bool query_only_ = false;
+  std::atomic<bool> query_only_ = false;  // attached files read it without this one's mutex
 };
 
 // For those that take effect as they are prepared. They are never run, so the program's traces do not show them.
 int apply_pragma(sqlite3* connection, const char* pragma);
+bool is_applying_pragma();  // on this thread
 
 }  // namespace wharf::sqlite

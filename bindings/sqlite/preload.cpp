@@ -1,7 +1,8 @@
 // Under LD_PRELOAD, these take the place of SQLite's three ways to open, and make "wharf" its default VFS first.
 //
 // A program may load SQLite late and privately, as Python does. So each looks for the function that the dynamic linker
-// would have given its caller.
+// would have given its caller. A module that is loaded with RTLD_DEEPBIND, as PHP's are, is bound past them, so `dlopen`
+// prepares its SQLite.
 #define SQLITE_CORE  // the names are the functions themselves here
 #include <dlfcn.h>
 
@@ -27,11 +28,10 @@ class Library {
     if (handle_ != nullptr) dlclose(handle_);
   }
 
-  template <class Function>
-  Function* find(const char* name) const {
+  void* find(const char* name) const {
     void* found = dlsym(RTLD_NEXT, name);
     if (found == nullptr && handle_ != nullptr) found = dlsym(handle_, name);
-    return reinterpret_cast<Function*>(found);
+    return found;
   }
 
  private:
@@ -61,28 +61,50 @@ int register_as_default(sqlite3* connection, char** message, const sqlite3_api_r
 
 // SQLite gives out its table of functions only as it opens a connection. If that fails, so will the program's own open,
 // for the same reason.
-void prepare(const Library& caller) {
-  const sqlite3_vfs* const usual = caller.find<decltype(sqlite3_vfs_find)>("sqlite3_vfs_find")(nullptr);
+void prepare(const auto& find) {
+  auto* const find_vfs = reinterpret_cast<decltype(sqlite3_vfs_find)*>(find("sqlite3_vfs_find"));
+  auto* const extend =
+      reinterpret_cast<int (*)(decltype(register_as_default))>(find("sqlite3_auto_extension"));
+  auto* const open = reinterpret_cast<decltype(sqlite3_open)*>(find("sqlite3_open"));
+  auto* const close = reinterpret_cast<decltype(sqlite3_close)*>(find("sqlite3_close"));
+  const sqlite3_vfs* const usual = find_vfs(nullptr);
   if (usual == nullptr || std::strcmp(usual->zName, "unix") != 0) return;
-  caller.find<int(decltype(register_as_default))>("sqlite3_auto_extension")(register_as_default);
+  extend(register_as_default);
   sqlite3* connection = nullptr;
-  caller.find<decltype(sqlite3_open)>("sqlite3_open")(":memory:", &connection);
-  caller.find<decltype(sqlite3_close)>("sqlite3_close")(connection);
+  open(":memory:", &connection);
+  close(connection);
 }
 
 template <class Name, class... Rest>
 int open_for(const void* return_address, const char* function, Name path, sqlite3** connection,
              Rest... rest) {
   const Library caller(return_address);
-  auto* const real = caller.find<int(Name, sqlite3**, Rest...)>(function);
+  auto* const real = reinterpret_cast<int (*)(Name, sqlite3**, Rest...)>(caller.find(function));
   if (real == nullptr) {
     std::fprintf(stderr, "wharf: cannot find the SQLite behind %s; load wharf.so as an extension\n",
                  function);
     *connection = nullptr;
     return SQLITE_CANTOPEN;
   }
-  prepare(caller);
+  prepare([&](const char* name) { return caller.find(name); });
   return real(path, connection, rest...);
+}
+
+[[gnu::noinline]] decltype(dlopen)* next_dlopen() {
+  return reinterpret_cast<decltype(dlopen)*>(dlsym(RTLD_NEXT, "dlopen"));
+}
+
+// That SQLite stays loaded, since the VFS serves no other, and a server may load its modules twice.
+void* load_deeply_bound(const char* path, int flags) noexcept {
+  void* const module = next_dlopen()(path, flags);
+  if (module == nullptr) return nullptr;
+  const void* const function = dlsym(module, "sqlite3_auto_extension");
+  if (Dl_info found{}; function != nullptr && dladdr(function, &found) != 0) {
+    if (void* const sqlite = next_dlopen()(found.dli_fname, RTLD_LAZY | RTLD_NOLOAD))
+      prepare([&](const char* name) { return dlsym(sqlite, name); });
+  }
+  dlerror();  // NOLINT(concurrency-mt-unsafe): the caller's load did not fail
+  return module;
 }
 
 }  // namespace
@@ -101,4 +123,20 @@ using wharf::sqlite::open_for;
 [[gnu::visibility("default")]] int sqlite3_open_v2(const char* filename, sqlite3** ppDb, int flags,
                                                    const char* zVfs) {
   return open_for(__builtin_return_address(0), "sqlite3_open_v2", filename, ppDb, flags, zVfs);
+}
+
+// The dynamic linker takes its search path and $ORIGIN from the return address. So this ends in a jump in
+// every kind of build, and only a plain path, which needs neither, comes back to us.
+#ifdef __clang__
+#define WHARF_OPTIMIZED
+#define WHARF_JUMP [[clang::musttail]]
+#else
+#define WHARF_OPTIMIZED [[gnu::optimize("O2", "optimize-sibling-calls"), gnu::no_sanitize_thread]]
+#define WHARF_JUMP
+#endif
+[[gnu::visibility("default")]] WHARF_OPTIMIZED void* dlopen(const char* file, int mode) noexcept {
+  const bool is_deep = (mode & RTLD_DEEPBIND) != 0 && file != nullptr && std::strchr(file, '/') != nullptr &&
+                       std::strchr(file, '$') == nullptr;
+  auto* const load = is_deep ? wharf::sqlite::load_deeply_bound : wharf::sqlite::next_dlopen();
+  WHARF_JUMP return load(file, mode);
 }

@@ -78,6 +78,15 @@ TEST_F(Faults, APausedWriterHoldsUpOnlyWritersAndOnlyUntilItDies) {
   EXPECT_EQ(sum(), 2000);
 }
 
+// Twenty seconds is far above its timeout, and below the 30 for which it waits for a disk.
+TEST_F(Faults, AHostThatIsCutOffKeepsToTheBusyTimeout) {
+  Child relay([&] { execl(WHARF_SET_ROLE, WHARF_SET_ROLE, dir_.file().c_str(), "cut-off", nullptr); });
+  ASSERT_TRUE(relay.succeeds());
+  const auto began = std::chrono::steady_clock::now();
+  EXPECT_EQ(code_of(connect(100), "select n from t"), SQLITE_BUSY);
+  EXPECT_LT(std::chrono::steady_clock::now() - began, std::chrono::seconds(20));
+}
+
 // With a second file, SQLite would ignore a failure in the phase in which we usually commit.
 TEST_F(Faults, AFailedCommitIsReportedAndLeavesNothingInSqlitesCache) {
   for (const std::string more : {"", "insert into second.u values(1);"}) {

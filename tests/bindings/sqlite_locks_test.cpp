@@ -106,6 +106,20 @@ TEST_F(Locks, ACopyToAnotherFileDoesNotWaitForTheSourcesWriter) {
   EXPECT_EQ(code_of(report, "delete from t where id in (select id from mine)"), SQLITE_BUSY);
 }
 
+TEST_F(Locks, APlainBeginThatStartsWithACopyWaitsItsTurn) {
+  const SqlConnection holder = connect();
+  std::jthread([&] { holder.run("begin immediate; update t set n = 1"); }).join();
+  const auto commit = [](void* connection, int) {
+    return sqlite3_exec(static_cast<sqlite3*>(connection), "commit", nullptr, nullptr, nullptr), 1;
+  };
+  SqlConnection sql = connect();
+  sql.run("create temp table batch(n)");
+  sqlite3_busy_handler(sql.get(), commit, holder.get());
+  sql.run("begin; insert into batch select n from t");
+  EXPECT_EQ(sql.number("select sum(n) from batch"), 1000);
+  EXPECT_EQ(code_of(sql, "update t set n = n + 1; commit"), SQLITE_OK);
+}
+
 TEST_F(Locks, TheBusyTimeoutOrHandlerEndsAWait) {
   const SqlConnection holder = connect();
   holder.run("begin immediate");

@@ -1,6 +1,8 @@
 // Databases on Wharf beside SQLite's own files, and beside programs that lack the extension.
 #include <sys/stat.h>
 
+#include <future>
+
 #include "bindings/sqlite_fixture.h"
 #include "wharf/wharf.h"
 
@@ -68,6 +70,62 @@ TEST_F(Neighbours, ExclusiveLockingThatIsSetDuringATransactionGivesNoOldRows) {
   connect().run("update t set n = 2");
   EXPECT_EQ(code_of(sql, "select sum(n) from t"), SQLITE_IOERR_LOCK);
   EXPECT_EQ(sql.number("select sum(n) from t"), 2000);
+}
+
+TEST_F(Neighbours, ExclusiveLockingThatIsSetDuringATransactionGivesNoOldFirstPage) {
+  int64_t version = 0;
+  for (const std::string page_size : {"4096", "512"}) {
+    connect().run("pragma page_size = " + page_size + "; vacuum");
+    for (const std::string work : {"select sum(n) from t", "update t set n = 1", "pragma ours.user_version",
+                                   "select n from t; pragma ours.cache_size = 100"}) {
+      SCOPED_TRACE(testing::Message() << page_size << ": " << work);
+      SqlConnection sql(":memory:", "unix");
+      sql.run("attach 'file:" + dir_.file() + "?vfs=wharf' as ours");
+      EXPECT_EQ(sql.number("pragma ours.user_version"), version);
+      sql.run("begin; " + work + "; pragma locking_mode = exclusive; rollback");
+      ASSERT_EQ(code_of(sql, "pragma ours.user_version") & 0xFF, SQLITE_IOERR);
+      connect().run("pragma user_version = " + std::to_string(++version));
+      EXPECT_EQ(sql.number("pragma ours.user_version"), version);
+    }
+  }
+}
+
+TEST_F(Neighbours, ExclusiveLockingThatWasSetBackGivesNoOldRows) {
+  SqlConnection sql(":memory:", "unix");
+  sql.run("attach 'file:" + dir_.file() + "?vfs=wharf' as ours");
+  sql.run("begin; select n from t; pragma locking_mode = exclusive; commit");
+  sql.run("pragma mmap_size = 0; pragma locking_mode = normal");
+  connect().run("update t set n = 2");
+  EXPECT_EQ(code_of(sql, "select sum(n) from t"), SQLITE_IOERR_LOCK);
+  EXPECT_EQ(sql.number("select sum(n) from t"), 2000);
+  sql.run(
+      "pragma ours.page_size = 1024; vacuum ours; begin; savepoint a; drop table t; rollback to a; commit");
+  EXPECT_EQ(sql.text("pragma ours.integrity_check"), "ok");
+}
+
+// To wait for one file's mutex, SQLite lets go of the others', and so would let a thread into the middle of a lock or commit.
+TEST_F(Neighbours, AFileInASharedCacheNeverWaitsForAnotherFilesMutex) {
+  for (const std::string vfs : {"wharf", "unix"}) {
+    const std::string main = "file:" + dir_.file(vfs) + "?cache=shared";
+    const SqlConnection holder(main, vfs.c_str()), sql(main, vfs.c_str());
+    holder.run("create table other(n); insert into other values(1)");
+    for (const SqlConnection* each : {&holder, &sql})
+      each->run("attach 'file:" + dir_.file() + "?vfs=wharf&cache=shared' as ours");
+    sqlite3_stmt* query = nullptr;
+    ASSERT_EQ(sqlite3_prepare_v2(sql.get(), "select n from t", -1, &query, nullptr), SQLITE_OK);
+    std::future<int> step;
+    std::function<void()> meanwhile = [&] {
+      step = std::async(std::launch::async, sqlite3_step, query);
+      EXPECT_EQ(step.wait_for(std::chrono::seconds(30)), std::future_status::ready) << vfs;
+    };
+    const auto call = [](sqlite3_context* context, int, sqlite3_value**) {
+      (*static_cast<std::function<void()>*>(sqlite3_user_data(context)))();
+    };
+    sqlite3_create_function(holder.get(), "meanwhile", 0, SQLITE_UTF8, &meanwhile, call, nullptr, nullptr);
+    holder.run("select meanwhile() from other");
+    EXPECT_EQ(step.get(), SQLITE_ROW);
+    sqlite3_finalize(query);
+  }
 }
 
 TEST_F(Neighbours, AWaitForAnAttachedFileEnds) {

@@ -39,6 +39,25 @@ assert ctypes.CDLL('./plugin.so').try_open() == 0"
   preloaded sqlite3 new.db 'delete from t where id = 1' ".system env -u LD_PRELOAD sqlite3 new.db .tables || true" \
     'delete from t where id = 2'
   same "$(preloaded sqlite3 new.db 'select count(*) from t')" 3
+
+  # A module that is bound straight to SQLite, as Debian's PHP has, is served too. The sanitizers refuse to load one.
+  [[ -z ${LD_PRELOAD:-} ]] || return 0
+  mkdir modules
+  cc -shared -fPIC -x c - -lsqlite3 -o modules/deep.so <<<'#include <sqlite3.h>
+    int query(void) {
+      sqlite3* db;
+      return sqlite3_open("new.db", &db) || sqlite3_exec(db, "select * from t", 0, 0, 0) || sqlite3_close(db);
+    }'
+  cc -x c - -Wl,--enable-new-dtags,-rpath,"$PWD/modules" -o host <<<'#include <dlfcn.h>
+    int main(void) {
+      for (int load = 0; load < 2; ++load) {
+        void* module = dlopen("modules/deep.so", RTLD_LAZY | RTLD_GLOBAL | RTLD_DEEPBIND);
+        if (dlerror() || ((int (*)(void))dlsym(module, "query"))() || dlclose(module)) return 1;
+      }
+      if (dlopen("modules/none.so", RTLD_LAZY | RTLD_DEEPBIND) || !dlerror()) return 2;
+      return dlopen("deep.so", RTLD_LAZY) ? 0 : 3; /* by the search path of the caller */
+    }'
+  preloaded ./host
 }
 
 converting() {
