@@ -12,6 +12,11 @@ extern "C" ssize_t __wrap_pread(int descriptor, void* into, size_t bytes, off_t 
 }
 // NOLINTEND(bugprone-reserved-identifier, readability-identifier-naming)
 
+// See platform/mapped_reads.h.
+extern "C" bool wharf_thread_avoids_page_faults() {
+  return wharf::python::Reading::could_release_gil();
+}
+
 namespace wharf::python {
 namespace {
 
@@ -50,6 +55,10 @@ bool Reading::has_released_gil() {
   return under_way != nullptr && under_way->saved_ != nullptr;
 }
 
+bool Reading::could_release_gil() {
+  return under_way != nullptr && under_way->may_release_gil();
+}
+
 // A waiter would starve if it got the GIL only while the turn was taken again.
 bool Reading::may_release_gil() const {
   return saved_ == nullptr && turn_.waiters_ == 0 && has_other_threads();
@@ -63,7 +72,7 @@ void Reading::release_gil() {
 
 // Where the file system cannot say whether a read would wait, the GIL is kept.
 ssize_t Reading::read(int descriptor, void* into, size_t bytes, off_t offset) {
-  if (under_way != nullptr && under_way->may_release_gil()) {
+  if (could_release_gil()) {
     const iovec buffer{into, bytes};
     const ssize_t cached = preadv2(descriptor, &buffer, 1, offset, RWF_NOWAIT);
     if (cached == static_cast<ssize_t>(bytes)) return cached;

@@ -37,6 +37,7 @@ class Reading {
   ~Reading();
 
   static bool has_released_gil();
+  static bool could_release_gil();  // if so, the engine must read by calls
   // Takes the place of pread throughout this module's copy of the engine.
   static ssize_t read(int descriptor, void* into, size_t bytes, off_t offset);
 

@@ -13,6 +13,7 @@ constexpr auto signal_check_interval = std::chrono::milliseconds(20);
 constexpr auto grace_after_close = std::chrono::milliseconds(250);
 
 thread_local Released* released = nullptr;  // null while this thread holds the GIL
+thread_local PyObject* stop_request = nullptr;
 
 std::atomic<uint64_t> forks;
 [[maybe_unused]] const int fork_handler = pthread_atfork(nullptr, nullptr, [] { ++forks; });
@@ -86,6 +87,7 @@ bool Released::signalled() {
     const ExitGuard guard;
     self->signalled_ = PyErr_Occurred() == nullptr && PyErr_CheckSignals() != 0;
   }
+  self->is_asked_to_stop_ = stop_request != nullptr && PyList_GET_SIZE(stop_request) != 0;
   self->give_gil();
   self->next_check_ = Clock::now() + signal_check_interval;
   return self->signalled_;
@@ -94,6 +96,7 @@ bool Released::signalled() {
 bool Released::should_stop() {
   if (signalled()) return true;
   Released* self = released;
+  if (self != nullptr && self->is_asked_to_stop_) return true;
   if (self == nullptr || self->closed_ == nullptr || !*self->closed_) return false;
   if (!self->stop_at_) self->stop_at_ = Clock::now() + grace_after_close;
   return Clock::now() >= *self->stop_at_;
@@ -101,6 +104,15 @@ bool Released::should_stop() {
 
 uint64_t Released::current_greenlet() {
   return released == nullptr ? 0 : released->greenlet_;
+}
+
+void add_stop_requests(PyObject* module) {
+  const auto heed = [](PyObject* /*module*/, PyObject* request) {
+    Py_XSETREF(stop_request, PyList_Check(request) ? Py_NewRef(request) : nullptr);
+    return Py_NewRef(Py_None);
+  };
+  static std::array functions{PyMethodDef{"_heed_stop_request", heed, METH_O}, PyMethodDef{}};
+  if (PyModule_AddFunctions(module, functions.data()) != 0) throw Raised{};
 }
 
 uint64_t fork_count() {

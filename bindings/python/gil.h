@@ -50,6 +50,7 @@ class Released {
   std::chrono::steady_clock::time_point next_check_;
   std::optional<std::chrono::steady_clock::time_point> stop_at_;
   bool signalled_ = false;
+  bool is_asked_to_stop_ = false;
   std::jmp_buf way_out_;
 };
 
@@ -98,5 +99,8 @@ uint64_t fork_count();  // it rises in each child
 // Calls Python code from inside with_gil. TypeError if it only returns something that would do the work
 // later.
 Ref call_back(PyObject* function, std::initializer_list<PyObject*> arguments);
+
+// For wharf.aio. After `_heed_stop_request(list)`, that thread's waits end once the list has an item. None undoes it.
+void add_stop_requests(PyObject* module);
 
 }  // namespace wharf::python

@@ -16,6 +16,7 @@ PyMODINIT_FUNC PyInit__wharf() {  // NOLINT(bugprone-reserved-identifier): CPyth
     add_feed_type(module.get());
     add_file_operations(module.get());
     add_notifier_type(module.get());
+    add_stop_requests(module.get());
     return module;
   });
 }

@@ -16,7 +16,8 @@ releases the GIL for the rest of the call. Every way to a transaction or cursor,
 
 **Cost.** Cached reads were the same within the noise: the fastest `get` took 743 ns before and 710 after, and a row of a scan 138 and 121. Beside a busy thread, a read from the disk may wait 5 ms for the GIL, as `os.read` does.
 
-**Left.** `admitted/python-mapped-read-freezes-other-threads`: nothing says that a mapped page is about to be fetched. That concerns the log, and those parts of the main file that a thread has read often at over 50,000 reads a second, once they have been evicted.
-Reads on a file system without `RWF_NOWAIT` also keep the GIL.
+**Mapped pages.** Nothing says that one is about to be fetched. So during such a call the engine now reads neither the log nor the main file through a mapping (`platform/mapped_reads.h`). With a second thread, random `get`s of 500,000 cached rows went from 1.5 to 3.5 µs of processor time, in one run on a busy machine. Programs with one thread still use the mappings.
+
+**Left.** Reads on a file system without `RWF_NOWAIT` keep the GIL.
 
 **Test.** `python.disk`. With the wait for the mark left out, its tests of shared transactions give errors or crash.

@@ -64,6 +64,53 @@ class Aio(unittest.IsolatedAsyncioTestCase):
         await asyncio.gather(last, self.put(b"later"))
         self.assertEqual(self.rows(), {b"later": b"v"})
 
+    async def test_updates_do_not_each_look_at_a_crowd_of_idle_tasks(self) -> None:
+        done = asyncio.Event()
+        idle = asyncio.gather(*(done.wait() for _ in range(1000)))
+        with mock.patch("asyncio.all_tasks", wraps=asyncio.all_tasks) as looks:
+            for _ in range(20):
+                await self.put(b"k")
+        done.set()
+        await idle
+        self.assertLessEqual(looks.call_count, 1)
+
+    async def cancel_an_update_after_its_body(self) -> None:
+        has_run = threading.Event()
+        blocking = self.db.blocking
+
+        def after_run(result: object) -> object:
+            has_run.set()
+            return result
+
+        with mock.patch.object(self.db, "blocking") as spy:
+            spy.update_deferred = lambda run: blocking.update_deferred(lambda txn: after_run(run(txn)))
+            task = await self.start(self.put(b"cancelled"))
+            await asyncio.to_thread(has_run.wait, 120)
+        task.cancel()
+        await asyncio.wait([task])
+
+    async def test_a_read_after_a_cancelled_update_is_final(self) -> None:
+        holder = self.db.blocking.begin_exclusive()
+        await self.cancel_an_update_after_its_body()
+        seen = self.rows()
+        holder.rollback()
+        await self.db.update(lambda txn: None)
+        self.assertEqual(self.rows(), seen)
+
+    async def test_a_read_after_a_cancelled_update_fails_while_its_fate_is_open(self) -> None:
+        async with await wharf.aio.open(self.path, timeout=1) as db:
+            subprocess.run([os.environ["SET_ROLE"], self.path, "unheard"], check=True)
+            is_ordered = threading.Event()
+            bodies = (lambda txn: txn.put(self.table, b"k", b"v")), (lambda txn: is_ordered.set())
+            tasks = [await self.start(db.update(body)) for body in bodies]
+            is_ordered.wait(120)
+            tasks[0].cancel()
+            await asyncio.wait(tasks[:1])
+            self.assertRaises(wharf.BusyError, db.snapshot)
+            await asyncio.gather(*tasks, return_exceptions=True)
+            subprocess.run([os.environ["SET_ROLE"], self.path, "back"], check=True)
+            await db.update(bodies[0])
+
     async def test_begin_shows_no_commit_that_may_yet_be_lost(self):
         subprocess.run([os.environ["SET_ROLE"], self.path, "unheard"], check=True)
         is_ordered = threading.Event()

@@ -99,6 +99,22 @@ class ColdReads(unittest.TestCase):
         self.assert_others_run(lambda db: db, lambda db: db.begin())
         self.assert_others_run(lambda db: db.begin(), lambda txn: txn.put(self.table, b"k", b"v"))
 
+    def test_beside_another_thread_they_take_no_page_fault_in_the_log(self) -> None:
+        table = self.db.table("in the log")
+        keys = [key_of(row * 37 % 400) for row in range(400)]
+        self.db.wait(self.db.update_many(lambda txn, key: txn.put(table, key, key * 100), keys)[-1][1])
+
+        def maps_the_log() -> bool:
+            with wharf.open(self.path, cache_pages=16) as db, db.snapshot() as snapshot:
+                before = Path("/proc/self/maps").read_text().count(f"{self.path}-commits")
+                for key in keys * 20:
+                    self.assertEqual(snapshot.get(table, key), key * 100)
+                return Path("/proc/self/maps").read_text().count(f"{self.path}-commits") > before
+
+        self.assertTrue(maps_the_log())
+        self.repeat_in_background(lambda: None)
+        self.assertFalse(maps_the_log())
+
     def test_threads_that_share_a_transaction_lose_no_write(self):
         self.repeat_in_background(self.evict)
         with self.db.begin() as txn, ThreadPoolExecutor(4) as pool:

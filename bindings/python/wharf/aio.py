@@ -6,8 +6,10 @@
 """
 
 import asyncio
+import concurrent.futures
 import contextlib
 import contextvars
+import dataclasses
 import os
 import threading
 import time
@@ -18,13 +20,15 @@ from functools import partial
 from typing import Any, Literal, TypeVar
 
 import wharf
+from wharf._wharf import _heed_stop_request
 
 _T = TypeVar("_T")
 _Bytes = bytes | bytearray | memoryview
 Change = tuple[Literal["certain", "possible"], int]
 
 _NESTING_MAX = 16  # of wait_for and task groups, each of which passes a cancellation on a turn later
-_FEW_COMMITS = 256  # beyond this, to look at every task costs more than those turns
+_FEW_TASKS = 256  # beyond this, to look at every task costs more than those turns
+_STOP_SECONDS_MAX = 10  # for a cancelled commit to notice that it is to stop
 
 
 async def open(path: str | bytes | os.PathLike[str] | os.PathLike[bytes], **options: Any) -> "Database":
@@ -36,6 +40,15 @@ async def open(path: str | bytes | os.PathLike[str] | os.PathLike[bytes], **opti
         return blocking
 
     return Database(await asyncio.to_thread(open_and_settle))
+
+
+@dataclasses.dataclass
+class _Commit:
+    """What the loop and the handle's thread share about one."""
+
+    queued_at: float = dataclasses.field(default_factory=time.monotonic)
+    is_past_body: bool = False
+    stop_request: list[None] = dataclasses.field(default_factory=list)
 
 
 class Database:
@@ -54,6 +67,10 @@ class Database:
         # This starts the thread. If a commit failed to start it, that commit would still run later.
         self._writer.submit(lambda: None)
         self._timed_out = float("-inf"), ""  # when the last commit that did so began, and its message
+        self._in_doubt: dict[Future[tuple[Any, int]], _Commit] = {}  # cancelled, but perhaps too late
+        self._asked: dict[int, Future[tuple[Any, int]]] = {}  # the notifier's waits for cancelled commits
+        self._asking = threading.Lock()
+        self._looks_to_skip = 0  # at all tasks, since there were many
         self._waits: dict[int, asyncio.Future[Change]] = {}
         self._commits: dict[asyncio.Future[None], asyncio.Task[Any] | None] = {}
         self._feeds: weakref.WeakSet[wharf.Feed] = weakref.WeakSet()
@@ -62,10 +79,12 @@ class Database:
 
     def snapshot(self) -> wharf.Snapshot:
         """An unchanging view that holds every commit which has been awaited."""
+        self._settle_doubts()
         return self.blocking.snapshot()
 
     def begin(self) -> wharf.Transaction:
         """A transaction that may span awaits. Pass it to `commit`, and run it again on ConflictError."""
+        self._settle_doubts()
         return self.blocking.begin_durable()
 
     async def table(self, name: str) -> wharf.Table:
@@ -76,7 +95,8 @@ class Database:
     async def update(self, body: Callable[[wharf.Transaction], _T]) -> _T:
         """Run body(txn) on the handle's thread and commit, again on each conflict. Returns what body did.
 
-        If it is cancelled before the body has ended, nothing is committed. After that, the commit goes on.
+        If it is cancelled before the body has ended, nothing is committed. After that it may commit,
+        and the next snapshot shows whether it has.
         """
         failure: Exception | None = None
 
@@ -102,7 +122,7 @@ class Database:
     async def commit(self, txn: wharf.Transaction) -> None:
         """Commit a transaction from `begin`, durably."""
         try:
-            await self._commit(lambda _: (None, txn.commit_deferred()))
+            await self._commit(lambda _: (None, txn.commit_deferred()), has_body=False)
         except wharf.BusyError:
             txn.rollback()
             raise
@@ -164,21 +184,24 @@ class Database:
         if self._closing is not None:
             raise wharf.InvalidArgumentError("this handle is closed; open the database again")
 
-    async def _commit(self, order: Callable[[Callable[[], bool]], tuple[_T, int]]) -> _T:
+    async def _commit(
+        self, order: Callable[[Callable[[], bool]], tuple[_T, int]], has_body: bool = True
+    ) -> _T:
         self._check_usable()
+        commit = _Commit(is_past_body=not has_body)
         under_way = self._loop.create_future()
         self._commits[under_way] = asyncio.current_task()
         ordered: asyncio.Future[tuple[_T, int]] | None = None
 
         # Cancelling a task cancels the future that it awaits at once. The task itself hears in a later turn.
         def is_cancelled() -> bool:
-            self._let_cancellations_arrive()
+            self._let_cancellations_arrive(commit)
+            commit.is_past_body = True
             return under_way.done() or (ordered is not None and ordered.cancelled())
 
         try:
             run = contextvars.copy_context().run
-            now = time.monotonic()
-            job = self._writer.submit(lambda: self._order_in_time(now, lambda: run(order, is_cancelled)))
+            job = self._writer.submit(lambda: self._order_in_time(commit, lambda: run(order, is_cancelled)))
             ordered = asyncio.wrap_future(job)
             result, ticket = await ordered
             try:
@@ -188,33 +211,59 @@ class Database:
             await self._await(wait)
             return result
         except asyncio.CancelledError:
+            if not job.cancel() and commit.is_past_body:
+                self._in_doubt[job] = commit
             job.add_done_callback(self._ask_about_ticket)
             raise
         finally:
             del self._commits[under_way]
             under_way.set_result(None)
 
-    def _order_in_time(self, queued_at: float, order: Callable[[], tuple[_T, int]]) -> tuple[_T, int]:
+    def _order_in_time(self, commit: _Commit, order: Callable[[], tuple[_T, int]]) -> tuple[_T, int]:
         """A commit that was queued through another's whole timeout has waited long enough."""
-        if queued_at < self._timed_out[0]:
+        if commit.queued_at < self._timed_out[0]:
             raise wharf.BusyError(self._timed_out[1])
         began_at = time.monotonic()
+        _heed_stop_request(commit.stop_request)
         try:
             return order()
         except wharf.BusyError as error:
             self._timed_out = began_at, str(error)
             raise
+        finally:
+            _heed_stop_request(None)
 
     def _ask_about_ticket(self, job: Future[tuple[_T, int]]) -> None:
         """A lost ticket that nobody asks about would stop the handle's commits."""
         if not job.cancelled() and job.exception() is None:
-            with contextlib.suppress(wharf.Error):
-                self._notifier.expect_durable(job.result()[1])
+            with contextlib.suppress(wharf.Error), self._asking:
+                self._asked[self._notifier.expect_durable(job.result()[1])] = job
+        else:
+            self._in_doubt.pop(job, None)
 
-    def _let_cancellations_arrive(self) -> None:
+    def _settle_doubts(self) -> None:
+        """Makes the next read final. If a wait fails here, the engine makes that read wait or fail."""
+        if not (doubts := self._in_doubt.copy()):
+            return
+        for job, commit in doubts.items():
+            commit.stop_request.append(None)
+            if concurrent.futures.wait([job], _STOP_SECONDS_MAX).not_done:
+                raise wharf.BusyError("a cancelled commit is still under way; try again")
+        with contextlib.suppress(wharf.Error):
+            for job in doubts:
+                if job.exception() is None:
+                    self.blocking.wait(job.result()[1])
+        for job in doubts:
+            self._in_doubt.pop(job, None)
+
+    def _let_cancellations_arrive(self, commit: _Commit) -> None:
         """On the handle's thread: if a task is being cancelled, wait until those inside it are too."""
-        if len(self._commits) <= _FEW_COMMITS and hasattr(asyncio.Task, "cancelling"):
-            cancelled = {task for task in asyncio.all_tasks(self._loop) if task.cancelling()}
+        if self._looks_to_skip:
+            self._looks_to_skip -= 1
+        elif hasattr(asyncio.Task, "cancelling"):
+            tasks = asyncio.all_tasks(self._loop)
+            self._looks_to_skip = len(tasks) if len(tasks) > _FEW_TASKS else 0
+            cancelled = {task for task in tasks if task.cancelling()}
             if not cancelled or cancelled.issubset(self._commits.copy().values()):
                 return
         have_arrived = threading.Event()
@@ -226,7 +275,7 @@ class Database:
                 self._loop.call_soon(count_turns, left - 1)
 
         self._loop.call_soon_threadsafe(count_turns, _NESTING_MAX)
-        while not have_arrived.wait(0.05):
+        while not (commit.stop_request or have_arrived.wait(0.05)):
             if self._loop.is_closed() or not (self._loop.is_running() or threading.main_thread().is_alive()):
                 raise wharf.WaitInterruptedError("the event loop has ended")
 
@@ -250,6 +299,9 @@ class Database:
 
     def _take_events(self) -> None:
         while event := self._notifier.next():
+            with self._asking:
+                if job := self._asked.pop(event[0], None):
+                    self._in_doubt.pop(job, None)
             self._end_wait(*event)
 
     async def _close(self) -> None:

@@ -5,7 +5,6 @@
 # CONTROL=1 has the file in WAL mode.
 source "$(dirname "$0")/../lib.sh"
 needs sqlite3 sqlite3
-grep -q 'of any size, while others go on writing\. They keep' "$project/docs/guide/sqlite.md" || right "the guide no longer promises it"
 sqlite3 old.db "pragma synchronous = off; create table t(x); insert into t select randomblob(4000) from generate_series(1, 100000)" || cannot "the shell fails"
 [[ ${CONTROL:-} == 1 ]] && sqlite3 old.db "pragma journal_mode = wal" >/dev/null
 refused=$(python3 - "$wharf" <<'PY'

@@ -6,7 +6,6 @@ source "$(dirname "$0")/../lib.sh"
 source "$here/sqlite.bash"
 needs php php-cli
 php -m | grep -q pdo_sqlite || cannot "install php-sqlite3"
-grep -q PHP "$project/docs/guide/sqlite.md" && right "the guide covers PHP"
 on_wharf python3 -c 'import sqlite3; sqlite3.connect("imported.db").executescript("create table t(n)")' || cannot "Python fails"
 version() {
   if [[ ${CONTROL:-} == 1 ]]; then
