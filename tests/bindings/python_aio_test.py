@@ -4,6 +4,7 @@ import os
 import subprocess
 import tempfile
 import threading
+import time
 import unittest
 from pathlib import Path
 from unittest import mock
@@ -65,14 +66,38 @@ class Aio(unittest.IsolatedAsyncioTestCase):
         self.assertEqual(self.rows(), {b"later": b"v"})
 
     async def test_updates_do_not_each_look_at_a_crowd_of_idle_tasks(self) -> None:
-        done = asyncio.Event()
-        idle = asyncio.gather(*(done.wait() for _ in range(1000)))
-        with mock.patch("asyncio.all_tasks", wraps=asyncio.all_tasks) as looks:
+        def slowly(loop: object) -> set[object]:
+            until = time.thread_time() + 0.1
+            while time.thread_time() < until:
+                pass
+            return set()
+
+        with mock.patch("asyncio.all_tasks", side_effect=slowly) as looks:
             for _ in range(20):
                 await self.put(b"k")
+        self.assertLess(looks.call_count, 20)
+
+    @unittest.skipUnless(hasattr(asyncio.Task, "cancelling"), "every update waits for the loop")
+    async def test_a_backlog_and_an_old_cancellation_do_not_tie_updates_to_the_loop(self) -> None:
+        done, has_passed = asyncio.Event(), threading.Event()
+
+        async def swallow() -> None:
+            try:
+                await done.wait()
+            except asyncio.CancelledError:
+                await done.wait()
+
+        tasks = [await self.start(swallow()) for _ in range(300)]
+        tasks[0].cancel()
+        await asyncio.sleep(0)
+        go_on = threading.Event()
+        tasks.append(await self.start(self.db.update(lambda txn: go_on.wait(120))))
+        tasks.append(await self.start(self.db.update(lambda txn: has_passed.set())))
+        go_on.set()
+        passed = has_passed.wait(20)
         done.set()
-        await idle
-        self.assertLessEqual(looks.call_count, 1)
+        await asyncio.gather(*tasks)
+        self.assertTrue(passed)
 
     async def cancel_an_update_after_its_body(self) -> None:
         has_run = threading.Event()

@@ -27,7 +27,7 @@ _Bytes = bytes | bytearray | memoryview
 Change = tuple[Literal["certain", "possible"], int]
 
 _NESTING_MAX = 16  # of wait_for and task groups, each of which passes a cancellation on a turn later
-_FEW_TASKS = 256  # beyond this, to look at every task costs more than those turns
+_FADING = 0.99  # of a cost that is not being measured, so that it is tried again
 _STOP_SECONDS_MAX = 10  # for a cancelled commit to notice that it is to stop
 
 
@@ -70,7 +70,8 @@ class Database:
         self._in_doubt: dict[Future[tuple[Any, int]], _Commit] = {}  # cancelled, but perhaps too late
         self._asked: dict[int, Future[tuple[Any, int]]] = {}  # the notifier's waits for cancelled commits
         self._asking = threading.Lock()
-        self._looks_to_skip = 0  # at all tasks, since there were many
+        self._look_seconds = 0.0  # what a look at all tasks costs
+        self._turns_seconds = 0.01  # and a wait for the loop's turns
         self._waits: dict[int, asyncio.Future[Change]] = {}
         self._commits: dict[asyncio.Future[None], asyncio.Task[Any] | None] = {}
         self._feeds: weakref.WeakSet[wharf.Feed] = weakref.WeakSet()
@@ -256,16 +257,34 @@ class Database:
         for job in doubts:
             self._in_doubt.pop(job, None)
 
+    def _may_be_cancelling(self) -> bool:
+        """Whether a task may be passing a cancellation on. It does not look while to wait is quicker."""
+        if self._look_seconds > self._turns_seconds or not hasattr(asyncio.Task, "cancelling"):
+            self._look_seconds *= _FADING
+            return True
+        self._turns_seconds *= _FADING
+        began_at = time.thread_time()
+        tasks = asyncio.all_tasks(self._loop)
+
+        def cancelled() -> dict[asyncio.Task[Any], int]:
+            return {task: count for task in tasks if (count := task.cancelling())}
+
+        # One that has caught its cancellation, and sleeps again, has passed on all that it will.
+        def sleeps(task: asyncio.Task[Any]) -> bool:
+            awaited = getattr(task, "_fut_waiter", None)
+            return awaited is not None and not awaited.done()
+
+        before = cancelled()
+        others = before.keys() - self._commits.copy().values() if before else set()
+        may_be = bool(others) and not (all(map(sleeps, others)) and cancelled() == before)
+        self._look_seconds = time.thread_time() - began_at
+        return may_be
+
     def _let_cancellations_arrive(self, commit: _Commit) -> None:
         """On the handle's thread: if a task is being cancelled, wait until those inside it are too."""
-        if self._looks_to_skip:
-            self._looks_to_skip -= 1
-        elif hasattr(asyncio.Task, "cancelling"):
-            tasks = asyncio.all_tasks(self._loop)
-            self._looks_to_skip = len(tasks) if len(tasks) > _FEW_TASKS else 0
-            cancelled = {task for task in tasks if task.cancelling()}
-            if not cancelled or cancelled.issubset(self._commits.copy().values()):
-                return
+        if not self._may_be_cancelling():
+            return
+        began_at = time.monotonic()
         have_arrived = threading.Event()
 
         def count_turns(left: int) -> None:
@@ -278,6 +297,7 @@ class Database:
         while not (commit.stop_request or have_arrived.wait(0.05)):
             if self._loop.is_closed() or not (self._loop.is_running() or threading.main_thread().is_alive()):
                 raise wharf.WaitInterruptedError("the event loop has ended")
+        self._turns_seconds = time.monotonic() - began_at
 
     async def _await(self, wait: int) -> Change:
         future: asyncio.Future[Change] = self._loop.create_future()
