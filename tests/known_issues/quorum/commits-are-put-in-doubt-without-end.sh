@@ -1,6 +1,6 @@
 #!/bin/bash
 # A primary's relay dies, so no majority answers. The commits of the first second give outcome_unknown, and further ones must wait unordered and
-# give `busy`. Here the worker has a timeout of 0.5 s. HOW=deferred has the default, and makes deferred commits.
+# give `busy`. Here the worker makes deferred commits. HOW=short waits for each with a timeout of 0.5 s.
 # CONTROL=1 has a timeout of 2 s.
 source "$(dirname "$0")/../lib.sh"
 source "$support/quorum.bash"
@@ -8,7 +8,7 @@ trial <<'PY'
 import wharf
 from quorum import *
 os.mkdir("a")
-defers = HOW == "deferred" and not CONTROL
+defers = HOW != "short" and not CONTROL
 db = wharf.open("a/db", timeout=2 if CONTROL else 10 if defers else 0.5)
 scans = db.table("scans")
 cluster = Quorum()
