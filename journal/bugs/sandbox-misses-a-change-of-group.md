@@ -12,16 +12,17 @@ The manual said that a set-group-id directory helps in such a namespace. It cann
 
 **Cost.** While such a process commits, unmapped teammates cannot open the database, as was already so if it had opened first.
 
-## A process that does not own the log
+**Left.** A process there that does not own the log can neither see the change nor narrow the log. The change then waits for a process of the log's owner, or for the last close.
+Refusing its commits would shut out every container that joins another user's database.
 
-It can neither see the change nor narrow the log, so its commits still went to the old group. Refusing them all would shut out every container that joins another user's database.
+## Tried for a process that does not own the log
 
-**Fix.** A `chgrp` leaves the main file's two times apart until the next write. Handles look for that before they write, and count it in the shared state (`files/hidden_rights.h`). Such a process then commits only once a handle
-that can tell has followed the change. After 3 s it is refused, as it would be outside a namespace.
+A `chgrp` leaves the main file's two times apart until the next write, and nothing else shows it there. So handles looked for that gap before each write, and such a process was refused until a handle that could tell had followed the change (commit 5e62d3b0).
+A tester, which is a model, then showed commits that were refused for good with no change of rights:
 
-**Test.** `PlantedInASandbox.AfterAChangeOfGroup*`.
+| after | because | cure |
+|---|---|---|
+| a few seconds of plain load | `statx` can come between a write's two stores of the times | Wait for the inode's lock, and look again. This was written, and not run |
+| `tar --atime-preserve`, `touch -a`, any `setxattr`, or a link that is made and removed | They leave the same gap as a `chgrp` | None |
 
-**Cost.** In a session with a guest, one more `statx` for each commit and flush. A `chmod` that changes nothing also counts, so if no other handle is left, that process must open the database again.
-New links do not count, nor do allocations: on btrfs, 6 of 120 of those left the times apart.
-
-**Left.** A change that falls between a look and a write to the main file, or together with a new link or an allocation.
+A backup that stops a service is worse than this leak, so it was taken out (`rights/sandbox-misses-a-chgrp-beside-a-teammates-log`).

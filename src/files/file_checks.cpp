@@ -1,7 +1,6 @@
 #include "files/file_checks.h"
 
 #include "base/hooks.h"
-#include "files/hidden_rights.h"
 
 namespace wharf {
 namespace {
@@ -30,12 +29,11 @@ bool FileChecks::is_busy() {
 // The first commit of each period, in any process, looks at the rights too, so that after a quiet spell the log is narrowed
 // before it gets rows. That commit also keeps the main file's time fresh, since commits do not write to it. Setting the time
 // waits for anyone who is writing to the file, so no flush does it.
-void FileChecks::before_ordering(const Deadline& deadline) {
+void FileChecks::before_ordering() {
   const uint64_t period = platform::file_time_now() / tending_interval;
   const uint64_t last = region_->marks.tended_in.load();
   if (last != period || region_->marks.has_guest.load() != 0 || region_->marks.files_in_doubt.load() != 0) {
     check_rights(files_.check_names());
-    await_hidden_rights(region_, files_, deadline);
   } else if (region_->log.head.key() <= region_->flush.durable.load() && !is_busy()) {
     files_.check_names();
   }

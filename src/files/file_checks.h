@@ -5,7 +5,6 @@
 #pragma once
 
 #include "files/file_set.h"
-#include "shared/deadline.h"
 #include "shared/region.h"
 
 namespace wharf {
@@ -15,8 +14,7 @@ class FileChecks {
  public:
   FileChecks(const Region& region, const FileSet& files);
 
-  // It makes no system call for a commit that has to queue for its flush.
-  void before_ordering(const Deadline& deadline);
+  void before_ordering();  // it makes no system call for a commit that has to queue for its flush
   void in_flush(const std::optional<platform::FileStatus>& log) noexcept;
   void after_flush() const;
 

@@ -1,6 +1,5 @@
 #include "files/overwriting.h"
 
-#include "files/hidden_rights.h"
 #include "store/root.h"
 
 namespace wharf {
@@ -57,7 +56,6 @@ bool lacks_newest_root(const Region& region, const platform::File& file) {
 
 // A header that is damaged, or of no format that we know, would keep out a later open just as another's does.
 void notice_overwriting(const Region& region, const FileSet& files) {
-  notice_hidden_rights(region, files);  // which is due at the same moments
   const platform::File& file = files.main_reader();
   bool is_own = false;
   caught([&] { is_own = looks_like_own_file(region, file); }, Errc::io);  // the root has a second copy

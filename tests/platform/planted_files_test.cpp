@@ -231,71 +231,10 @@ class PlantedInASandbox : public Planted {
     EXPECT_TRUE(sandbox.succeeds());
     return Child([&] { become(bob), _exit(access(log_.c_str(), R_OK)); }).succeeds();
   }
-  bool team_reads_log() const {
-    return Child([&] { become(eve + 1), _exit(access(log_.c_str(), R_OK)); }).succeeds();
-  }
-  // File times are coarse, so it is repeated until they show it.
-  void change_group() const {
-    EXPECT_TRUE(eventually([&] {
-      give(path_, alice, eve, 0660);
-      struct stat status {};
-      return stat(path_.c_str(), &status) == 0 && status.st_ctim.tv_nsec != status.st_mtim.tv_nsec;
-    }));
-  }
 };
 
 TEST_F(PlantedInASandbox, ACommitAfterAChangeOfGroupIsClosedToTheOldGroup) {
   EXPECT_FALSE(bob_reads_log_after([&] { give(path_, alice, eve, 0660); }, commit));
-}
-
-TEST_F(PlantedInASandbox, AfterAChangeOfGroupNoCommitGoesToTheLogOfATeammateWhoHasLeft) {
-  for (const bool checkpoints : {false, true}) {  // which gives the main file new times
-    give(path_, alice, team, 0660);
-    const auto bobs = holder(bob);
-    Child sandbox([&] {
-      ASSERT_TRUE(try_enter());
-      Database database = open();
-      commit(database);
-      raise(SIGSTOP);
-      if (checkpoints) database.checkpoint();
-      EXPECT_THAT([&] { commit(database); }, FailsWith(Errc::read_only, "user namespace"));
-      database.close();
-      commit(open());
-    });
-    ASSERT_TRUE(sandbox.stops());
-    bobs->kill();
-    change_group();
-    sandbox.resume();
-    EXPECT_TRUE(sandbox.succeeds());
-  }
-}
-
-TEST_F(PlantedInASandbox, AfterAChangeOfGroupACommitWaitsForTheTeammateWhoOwnsTheLog) {
-  const auto bobs = idle_child([&](const auto& idle) {
-    become(bob);
-    const Database database = open();
-    for (;;) idle();
-  });
-  const Shared<std::atomic<bool>> waits;
-  Child sandbox([&] {
-    ASSERT_TRUE(try_enter());
-    instrumented::on_step([&](std::string_view step) {
-      if (step == "commit.waits_for_rights" && !waits->exchange(true)) raise(SIGSTOP);
-    });
-    const Database database = open();
-    raise(SIGSTOP);
-    commit(database);
-  });
-  ASSERT_TRUE(sandbox.stops());
-  bobs->signal(SIGSTOP);
-  ASSERT_TRUE(bobs->stops());
-  change_group();
-  sandbox.resume();
-  ASSERT_TRUE(sandbox.stops());
-  bobs->resume();
-  EXPECT_TRUE(eventually([&] { return !team_reads_log(); }));
-  sandbox.resume();
-  EXPECT_TRUE(sandbox.succeeds());
 }
 
 TEST_F(PlantedInASandbox, AReaderLeavesTheLogsListAlone) {

@@ -379,12 +379,6 @@ uint64_t File::access_list_digest(const FileStatus& status) const {
   return bytes->empty() ? 0 : checksum(*bytes, 0);
 }
 
-bool File::is_open_to_unmapped() const {
-  const Rights own = rights_of(checked_descriptor());
-  return names_unmapped(own.list) ||
-         (own.list.at(the_group) != own.list.at(others) && !group_is_mapped(descriptor_, own));
-}
-
 bool File::is_private_like(const File& model) const {
   const Rights wanted = least_rights_of(model.checked_descriptor()), own = rights_of(checked_descriptor());
   return rights_beyond(wanted, own) == 0 && !shuts_out(wanted, own.uid);

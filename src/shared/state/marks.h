@@ -21,9 +21,6 @@ struct alignas(128) MarkState {
   // These two are set for good (files/file_checks.h): by a handle that does not own the log, before it flushes, and by a
   // flush, before it publishes. After a death, the next flush looks again.
   Atomic<uint32_t> has_guest, files_in_doubt;
-  // For files/hidden_rights.h: what the main file last looked like, how often its rights may have changed, and how many of
-  // those changes the log has followed. After a death, the next to look counts the change again.
-  Atomic<uint64_t> footprint_seen, change_seen_at, rights_changes, rights_followed;
   LeaseWord turn;  // to write the in-use mark, and then to allocate the main file's reserve
   // Raised before that generation is noted in the header. A death leaves the note behind by one. A recovery raises it
   // to an end that may be noted.
