@@ -5,8 +5,12 @@
 namespace wharf::lmdb {
 namespace {
 
+// A fork counts as a call, so that an exit neither stops a thread that has these locks nor waits for its own.
+alignas(InCall) thread_local std::array<std::byte, sizeof(InCall)> fork_call;
+
 // A child cannot open a deleted database again, so a temporary environment moves first.
 void before_fork() {
+  new (fork_call.data()) InCall;
   Tracked& all = tracked();
   all.mutex.lock();
   for (MDB_env* env : all.environments) {
@@ -23,6 +27,7 @@ void unlock_the_rest() {
   for (MDB_env* env : tracked().environments) env->handles_mutex.unlock();
   for (TrackedTransactions& some : tracked().transactions) some.mutex.unlock();
   tracked().mutex.unlock();
+  std::destroy_at(std::launder(reinterpret_cast<InCall*>(fork_call.data())));
 }
 
 void in_parent() {

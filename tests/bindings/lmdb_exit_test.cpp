@@ -124,6 +124,21 @@ TEST_F(DropInExit, BesideAForkEndsTheProgramAndClosesTheFiles) {
   EXPECT_EQ(std::system(("EXITS_BESIDE_FORK=1 " LMDB_ALONE " '" + folder.path() + "' 0").c_str()), 0);
   EXPECT_FALSE(has_log());
 }
+
+TEST_F(DropInExit, FromASignalHandlerInsideForkEndsTheProgram) {
+  EXPECT_EQ(std::system(("EXITS_INSIDE_FORK=1 " LMDB_ALONE " '" + folder.path() + "' 0").c_str()), 0);
+}
+
+TEST_F(DropInExit, FromAHandlerOfAWildJumpClosesTheFiles) {
+  for (const std::string& flags :
+       {std::string("0"), std::to_string(SA_NODEFER), std::string("0 HAS_FRAGMENTED_HEAP=1")}) {
+    EXPECT_EQ(
+        std::system(("EXITS_AFTER_WILD_JUMP=" + flags + " " LMDB_ALONE " '" + folder.path() + "' 0").c_str()),
+        0)
+        << flags;
+    EXPECT_FALSE(has_log()) << flags;
+  }
+}
 #endif
 
 TEST_F(DropInExit, OfAForkedChildLeavesItsParentsEnvironmentOpen) {
