@@ -18,7 +18,7 @@ None but the last was built.
 A handler that a library's destructor registers runs after all destructors. Each call counts itself in one of 64 counters, which costs two atomic additions; that cost was not measured.
 
 The files stay as after a kill if `exit` is called from inside a call, or another thread stays in one for a second. `_exit` and a fatal signal leave them too.
-So does [a signal handler that calls `exit` inside `malloc`](bugs/drop-in-exit-hangs-or-crashes.md).
+A signal handler that calls `exit` while its own thread is inside `malloc` can now hang, as with any exit handler that allocates.
 
 ## The copy of a deleted log stays
 

@@ -8,7 +8,6 @@
 #include <cstdlib>
 #include <thread>
 
-#include "lmdb/interrupted_malloc.h"
 #include "lmdb/tracked.h"
 
 extern "C" int register_at_fork(void (*before)(), void (*in_parent)(), void (*in_child)(),
@@ -55,7 +54,7 @@ void close_environments(int /*status*/, void* /*argument*/) {
   if (call_depth != 0 || getpid() != owning_process) return;
   if (const std::lock_guard lock(tracked().mutex); tracked().environments.empty()) return;
   ++call_depth;  // so that this thread is never stopped
-  if (has_interrupted_malloc() || !try_stop_other_threads()) {
+  if (!try_stop_other_threads()) {
     std::fputs(
         "wharf: a thread was still in a call at exit, so commits stay in the log until the next open\n",
         stderr);

@@ -4,7 +4,7 @@
 // This comes after the program's exit handlers and destructors, which may still use an environment. Its other threads
 // may too, so each is stopped for good as it enters or leaves a call.
 // If one does not leave its call within a second, or exit() was
-// called from inside one or inside malloc, as by a signal handler, the files stay as after a kill.
+// called from inside one, as by a signal handler, the files stay as after a kill.
 #pragma once
 
 #include <chrono>

@@ -1,18 +1,12 @@
 // A program on a machine that has the drop-in and no real LMDB. Like Baloo, it deletes what it cannot open.
 // With HAS_UPSTREAM_LMDB set, there is one that is called plain liblmdb.so.
-// With EXITS_INSIDE_MALLOC set, a signal handler calls exit while the allocator is locked.
 // With EXITS_BESIDE_FORK set, it calls exit while another thread is in fork.
 // With EXITS_INSIDE_FORK set, a signal handler calls exit while its own thread is in fork.
-// With EXITS_AFTER_WILD_JUMP set to a handler's flags, that handler of SIGSEGV calls exit.
-// With HAS_FRAGMENTED_HEAP set, a walk of the heap takes two seconds.
 // Usage: FOLDER FLAGS
 #include <dlfcn.h>
 #include <lmdb.h>
-#include <malloc.h>
-#include <sys/mman.h>
 #include <unistd.h>
 
-#include <array>
 #include <atomic>
 #include <csignal>
 #include <filesystem>
@@ -25,35 +19,6 @@ extern "C" [[gnu::visibility("default")]] void* dlopen(const char* file, int mod
       (file != nullptr && !std::string_view(file).ends_with(".so")))
     return nullptr;
   return reinterpret_cast<decltype(&dlopen)>(dlsym(RTLD_NEXT, "dlopen"))(file, mode);
-}
-
-#if __GLIBC_PREREQ(2, 33)
-static const auto real_mallinfo2 = reinterpret_cast<struct mallinfo2 (*)()>(dlsym(RTLD_NEXT, "mallinfo2"));
-
-extern "C" [[gnu::visibility("default")]] struct mallinfo2 mallinfo2() noexcept {
-  timespec used{};
-  while (std::getenv("HAS_FRAGMENTED_HEAP") != nullptr && used.tv_sec < 2)
-    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
-  return real_mallinfo2();
-}
-#endif
-
-static void exit_after_wild_jump(int flags) {
-  struct sigaction action {};
-  action.sa_handler = [](int /*signal*/) { std::exit(0); };
-  action.sa_flags = flags;
-  sigaction(SIGSEGV, &action, nullptr);
-  reinterpret_cast<void (*)()>(mmap(nullptr, 4096, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0))();
-}
-
-// malloc_stats holds that lock while it writes, so a broken pipe brings the signal just then.
-static void exit_inside_malloc() {
-  std::array<int, 2> ends{};
-  if (pipe(ends.data()) != 0 || close(ends[0]) != 0 || dup2(ends[1], STDERR_FILENO) < 0) _exit(1);
-  signal(SIGPIPE, [](int /*signal*/) { std::exit(0); });
-  alarm(30);
-  malloc_stats();
-  _exit(1);
 }
 
 extern "C" int register_at_fork(void (*before)(), void (*in_parent)(), void (*in_child)(),
@@ -87,9 +52,7 @@ int main(int count, char** words) {
   MDB_env* env = nullptr;
   if (count != 3 || mdb_env_create(&env) != 0) return 2;
   if (mdb_env_open(env, words[1], std::stoul(words[2]), 0600) != 0) std::filesystem::remove_all(words[1]);
-  if (std::getenv("EXITS_INSIDE_MALLOC") != nullptr) exit_inside_malloc();
   if (std::getenv("EXITS_BESIDE_FORK") != nullptr) exit_beside_fork();
   if (std::getenv("EXITS_INSIDE_FORK") != nullptr) exit_inside_fork();
-  if (const char* flags = std::getenv("EXITS_AFTER_WILD_JUMP")) exit_after_wild_jump(std::stoi(flags));
   mdb_env_close(env);
 }

@@ -115,11 +115,7 @@ TEST_F(DropInExit, FromASignalHandlerLeavesEveryRowInTheDataFile) {
   EXPECT_FALSE(has_log());
 }
 
-#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)  // which wrap malloc and fork
-TEST_F(DropInExit, FromASignalHandlerInsideMallocEndsTheProgram) {
-  EXPECT_EQ(std::system(("EXITS_INSIDE_MALLOC=1 " LMDB_ALONE " '" + folder.path() + "' 0").c_str()), 0);
-}
-
+#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)  // which wrap fork
 TEST_F(DropInExit, BesideAForkEndsTheProgramAndClosesTheFiles) {
   EXPECT_EQ(std::system(("EXITS_BESIDE_FORK=1 " LMDB_ALONE " '" + folder.path() + "' 0").c_str()), 0);
   EXPECT_FALSE(has_log());
@@ -127,17 +123,6 @@ TEST_F(DropInExit, BesideAForkEndsTheProgramAndClosesTheFiles) {
 
 TEST_F(DropInExit, FromASignalHandlerInsideForkEndsTheProgram) {
   EXPECT_EQ(std::system(("EXITS_INSIDE_FORK=1 " LMDB_ALONE " '" + folder.path() + "' 0").c_str()), 0);
-}
-
-TEST_F(DropInExit, FromAHandlerOfAWildJumpClosesTheFiles) {
-  for (const std::string& flags :
-       {std::string("0"), std::to_string(SA_NODEFER), std::string("0 HAS_FRAGMENTED_HEAP=1")}) {
-    EXPECT_EQ(
-        std::system(("EXITS_AFTER_WILD_JUMP=" + flags + " " LMDB_ALONE " '" + folder.path() + "' 0").c_str()),
-        0)
-        << flags;
-    EXPECT_FALSE(has_log()) << flags;
-  }
 }
 #endif
 
