@@ -1,16 +1,33 @@
 #include "lmdb/tracked.h"
 
+#include <csignal>
+
 #include "lmdb/temporary.h"
 
 namespace wharf::lmdb {
 namespace {
 
-// A fork counts as a call, so that an exit neither stops a thread that has these locks nor waits for its own.
+// A fork counts as a call, so that an exit stops no thread that has these locks. And signals wait until it is over, since
+// a handler's exit would wait for the C library's own locks.
 alignas(InCall) thread_local std::array<std::byte, sizeof(InCall)> fork_call;
+thread_local sigset_t blocked_before_fork;
+
+void begin_fork() {
+  sigset_t signals;
+  sigfillset(&signals);
+  for (const int fault : {SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGTRAP, SIGSYS}) sigdelset(&signals, fault);
+  pthread_sigmask(SIG_BLOCK, &signals, &blocked_before_fork);
+  new (fork_call.data()) InCall;
+}
+
+void end_fork() {
+  std::destroy_at(std::launder(reinterpret_cast<InCall*>(fork_call.data())));
+  pthread_sigmask(SIG_SETMASK, &blocked_before_fork, nullptr);
+}
 
 // A child cannot open a deleted database again, so a temporary environment moves first.
 void before_fork() {
-  new (fork_call.data()) InCall;
+  begin_fork();
   Tracked& all = tracked();
   all.mutex.lock();
   for (MDB_env* env : all.environments) {
@@ -27,7 +44,7 @@ void unlock_the_rest() {
   for (MDB_env* env : tracked().environments) env->handles_mutex.unlock();
   for (TrackedTransactions& some : tracked().transactions) some.mutex.unlock();
   tracked().mutex.unlock();
-  std::destroy_at(std::launder(reinterpret_cast<InCall*>(fork_call.data())));
+  end_fork();
 }
 
 void in_parent() {

@@ -6,9 +6,11 @@ Models found these. They came with [closing at exit](../closing-at-exit.md).
 |---|---|---|---|
 | About 2% of exits beside threads that reset and renew readers crashed | `mdb_txn_reset` did not count as a call, so it ran beside the close | It counts, and so do `mdb_dbi_close` and all of `mdb_cursor_close` | `DropInExit.StopsAThreadThatResetsItsReader` |
 | About 2% of exits beside a thread that forks hung | The C library dropped the fork handlers between their locking and their unlocking | The drop-in's handlers are never dropped | `DropInExit.BesideAFork*` |
-| A handler's `exit` hung if it had interrupted `fork`. After the fix above, an exit beside a fork and an open left the log | The fork handler held the list of environments outside any call | A whole fork counts as a call | `DropInExit.FromASignalHandlerInsideFork*` |
+| A handler's `exit` hung if it had interrupted `fork`. After the fix above, an exit beside a fork and an open left the log | The fork handler held the list of environments outside any call, and the C library holds a lock that `exit` needs | A whole fork counts as a call, and signals wait for its end | `DropInExit.FromASignalHandlerInsideFork*` |
 
-**Cost.** An `exit` from a handler that interrupted `fork` leaves the log, as one from inside any call does.
+**Cost.** Two system calls in each fork.
+
+**Left.** The C library holds its lock for a few instructions outside the drop-in's handlers too. That was not seen to matter.
 
 ## Open: an exit from a handler that interrupted `malloc`
 

@@ -123,6 +123,7 @@ TEST_F(DropInExit, BesideAForkEndsTheProgramAndClosesTheFiles) {
 
 TEST_F(DropInExit, FromASignalHandlerInsideForkEndsTheProgram) {
   EXPECT_EQ(std::system(("EXITS_INSIDE_FORK=1 " LMDB_ALONE " '" + folder.path() + "' 0").c_str()), 0);
+  EXPECT_FALSE(has_log());
 }
 #endif
 
