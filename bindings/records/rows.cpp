@@ -53,6 +53,18 @@ void add_entry(Transaction& transaction, const Layout& layout, size_t place, con
   transaction.put(table, entry.key, entry.value);
 }
 
+// An index that is not ready may never be, so it refuses no write. Its build starts again, and so meets this record.
+void add_entry_of_write(Transaction& transaction, const Layout& layout, size_t place, const Entry& entry) {
+  const bool is_ready = layout.indexes[place].ready;
+  try {
+    if (is_ready || entry.key.size() <= limits::key_bytes_max)
+      return add_entry(transaction, layout, place, entry);
+  } catch (const Error& error) {
+    if (is_ready || error.code() != Errc::constraint) throw;
+  }
+  transaction.put(layout.index_tables[place], progress_key, "");
+}
+
 void remove_entry(Transaction& transaction, const Layout& layout, size_t place, const Entry& entry) {
   const Table table = layout.index_tables[place];
   if (entry.key.size() > limits::key_bytes_max) return;  // a build has yet to meet this record and refuse it
@@ -67,7 +79,7 @@ void write_record(Transaction& transaction, const Layout& layout, const Stored* 
     const Entry before = entry_of(layout.indexes[place], old), after = entry_of(layout.indexes[place], now);
     if (before == after) continue;
     if (old != nullptr) remove_entry(transaction, layout, place, before);
-    if (now != nullptr) add_entry(transaction, layout, place, after);
+    if (now != nullptr) add_entry_of_write(transaction, layout, place, after);
   }
   if (now != nullptr) transaction.put(layout.rows, now->key, encode_row(layout, now->values));
   if (old != nullptr && (now == nullptr || now->key != old->key)) transaction.erase(layout.rows, old->key);

@@ -10,10 +10,6 @@ namespace {
 
 constexpr size_t batch_records_max = 256;
 constexpr size_t batch_bytes_max = 4 << 20;
-
-// An index that is being built keeps the key of the next record to enter in its own table, under this key, which no
-// entry has. Whoever defines the index next goes on from there.
-constexpr Bytes progress_key;
 constexpr Bytes past_every_record = "\xFF";
 
 void build_some(Transaction& transaction, const Layout& layout, size_t index) {

@@ -231,6 +231,27 @@ TEST_F(RecordTables, AUniqueIndexOverDuplicatesIsNotAdded) {
   insert(records, {{"n", 3}});
 }
 
+TEST_F(RecordTables, AHalfBuiltIndexRefusesNoWriteAndItsBuildMeetsThemAll) {
+  const Records records = numbered(1000);
+  // As a builder leaves it that was killed before its last step. A schema ends with whether its last index is ready.
+  const auto half_build = [&](std::string_view definition, std::string_view table) {
+    define(definition);
+    db.update([&](Transaction& transaction) {
+      const Table catalogue = transaction.find_table("records/").value();
+      std::string schema = transaction.get(catalogue, "t").value();
+      schema.replace(schema.size() - 2, 2, "\x18");
+      transaction.put(catalogue, "t", schema);
+      transaction.put(transaction.find_table(table).value(), "", "\xFF");
+    });
+  };
+  half_build("unique(n)", "records/t/unique-1");
+  insert(records, {{"id", -1}, {"n", 3}});
+  EXPECT_THAT([&] { define("unique(n)"); }, FailsWith(Errc::constraint, "was not added"));
+  half_build("name text, index(name)", "records/t/index-2");
+  insert(records, {{"id", -2}, {"name", std::string(limits::key_bytes_max, 'x')}});
+  EXPECT_THAT([&] { define("index(name)"); }, FailsWith(Errc::limit_exceeded, "was not added"));
+}
+
 TEST_F(RecordTables, AnIndexIsWholeThoughItsBuildersWereKilledBesideWriters) {
   constexpr int64_t count = 3000;
   const Records records = numbered(count);
