@@ -609,6 +609,30 @@ TEST_F(SmallDisk, ThatIsFullRunsABodyAgainThatRolledBackAfterAnExpiry) {
   });
 }
 
+TEST_F(SmallDisk, ThatIsFullRunsNoUpdateAgainPastItsLimit) {
+  on_disk("size=12m", [&] {
+    Database database = open();
+    const Table table = database.table("t");
+    insert_until_full(database, 100);
+    fill_disk();
+    int runs = 0;
+    const auto body = [&](Transaction& txn) {
+      const auto overtake = [&] {
+        Database other = open();
+        put_rows(other, "t", {{key_of(5000), patterned(100, 1)}});
+        other.checkpoint();
+      };
+      if (runs++ == 0) {
+        EXPECT_TRUE(Child(overtake).succeeds());
+      }
+      txn.put(table, key_of(0), txn.get(table, key_of(5000)).value());
+    };
+    EXPECT_THAT([&] { database.update(body, std::chrono::nanoseconds(1)); },
+                FailsWith(Errc::busy, "timed out"));
+    EXPECT_EQ(runs, 1);
+  });
+}
+
 TEST_F(SmallDisk, WithNoFreePageTakesTheEraseOfALongRange) {
   on_disk("size=12m", [&] {
     Database database = open();
