@@ -28,6 +28,7 @@ class Forecast {
   void end(bool held_others_up);
 
   bool began_with_query() const { return first_query_.has_value(); }
+  bool may_pass_queries() const { return !first_query_ || is_unsure_; }  // its statement writes to some file
 
  private:
   std::optional<uint32_t> first_query_;  // its hash, until the transaction writes

@@ -61,8 +61,6 @@ int LockingMode::set_normal(sqlite3* connection, const char* name) {
   pragma_start_ = start.str();
   int code = apply_pragma(connection, (pragma_start_ + "locking_mode = normal").c_str());
   if (code == SQLITE_OK) code = apply_pragma(connection, (pragma_start_ + "mmap_size = 1").c_str());
-  // This fails, and is made up for at the next lock, if SQLite would have to read a schema for it.
-  if (code == SQLITE_OK) apply_pragma(connection, (pragma_start_ + "cache_size = 0").c_str());
   return code != SQLITE_OK && answers_exclusive(connection, "pragma locking_mode") ? SQLITE_MISUSE
                                                                                    : SQLITE_OK;
 }
@@ -74,6 +72,16 @@ void LockingMode::note_fetch(sqlite3* connection) {
   if (std::exchange(expected_lookups_, lookups + 1) == lookups) return;
   const std::lock_guard lock(calling_sqlite_);
   if (connections_ <= 1 && answers_exclusive(connection, pragma_start_ + "locking_mode")) refuse(connection);
+}
+
+// This pragma may read the schemas, and those queries could end a transaction that is under way.
+void LockingMode::note_lock(sqlite3* connection) {
+  has_read_first_page_ = false;
+  keep_normal(connection);
+  if (!is_watched()) return;
+  const std::lock_guard lock(calling_sqlite_);
+  if (connections_ <= 1 && sqlite3_txn_state(connection, nullptr) == SQLITE_TXN_NONE)
+    apply_pragma(connection, (pragma_start_ + "cache_size = 0").c_str());
 }
 
 // SQLite holds that page for the whole of a transaction.

@@ -30,7 +30,7 @@ class LockingMode {
   // asking for a mapped page. This throws at that request, and sets the mode back.
   void note_fetch(sqlite3* connection);
   // SQLite never asks to map the first page. So it is given no cache, and reads that page as each transaction starts.
-  void note_lock() { has_read_first_page_ = false; }
+  void note_lock(sqlite3* connection);
   void note_read_of_first_page(sqlite3* connection);
 
  private:

@@ -93,8 +93,7 @@ int MainFile::lock(int level) {
 int MainFile::begin() {
   if (is_applying_pragma()) return SQLITE_LOCKED;  // it may have been called from a lock of this very file
   snapshot_.reset();
-  locking_mode_.note_lock();
-  if (connection_ != nullptr) locking_mode_.keep_normal(*connection_);
+  if (connection_ != nullptr) locking_mode_.note_lock(*connection_);
   ClusterWait wait(handle_.database(), busy_handler_);
   const int code = guarded(SQLITE_IOERR_LOCK, [&] {
     if (!try_take_turn(wait)) {
@@ -145,11 +144,10 @@ bool MainFile::try_begin_writing(const std::function<std::chrono::nanoseconds()>
     return more;
   };
   try {
-    Transaction writer =
-        handle_.database().begin_exclusive({.tentative = true,
-                                            .passes_tentative = !forecast_.began_with_query(),
-                                            .timeout = 0ns,
-                                            .more_time = ask});
+    Transaction writer = handle_.database().begin_exclusive({.tentative = true,
+                                                             .passes_tentative = forecast_.may_pass_queries(),
+                                                             .timeout = 0ns,
+                                                             .more_time = ask});
     file_.open(writer);
     writer_ = std::move(writer);
   } catch (const Error& error) {

@@ -134,9 +134,13 @@ using wharf::sqlite::open_for;
 #define WHARF_OPTIMIZED [[gnu::optimize("O2", "optimize-sibling-calls"), gnu::no_sanitize_thread]]
 #define WHARF_JUMP
 #endif
-[[gnu::visibility("default")]] WHARF_OPTIMIZED void* dlopen(const char* file, int mode) noexcept {
+// It has another name here, since Clang cannot jump out of a function that is noexcept.
+[[gnu::visibility("default")]] WHARF_OPTIMIZED void* load_library(const char* file,
+                                                                  int mode) __asm__("dlopen");
+void* load_library(const char* file, int mode) {
   const bool is_deep = (mode & RTLD_DEEPBIND) != 0 && file != nullptr && std::strchr(file, '/') != nullptr &&
                        std::strchr(file, '$') == nullptr;
-  auto* const load = is_deep ? wharf::sqlite::load_deeply_bound : wharf::sqlite::next_dlopen();
+  decltype(load_library)* const load =
+      is_deep ? wharf::sqlite::load_deeply_bound : wharf::sqlite::next_dlopen();
   WHARF_JUMP return load(file, mode);
 }

@@ -11,3 +11,4 @@ A tester, which is a model, found this in release 0.6.0. A copy to a temporary t
 **Cost.** On such a connection, a write that has to wait first calls the busy handler once, which usually sleeps for 1 ms.
 
 **A fault of that fix,** which another model found: a plain `BEGIN` that copied first had no turn, so its later write was refused. Such a statement now counts as the first query. Test: `sqlite.Locks.APlainBeginThatStartsWithACopyWaitsItsTurn`, which fails without that.
+It may still pass transactions that only read. Test: `…AWriterWithATemporaryTablePassesThemToo`.

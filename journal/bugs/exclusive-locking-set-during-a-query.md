@@ -17,3 +17,7 @@ Models then found three ways round that: `PRAGMA user_version`, since SQLite nev
 Such a file now also gets a cache of no pages, so each transaction reads the first page, and a second read of it under one lock fails. That pragma may want to read a schema, so a lock that it asks for is refused. The mapping's check stays for a SQLite whose caches share one pool. Tests: `sqlite.Neighbours.ExclusiveLocking…GivesNoOldFirstPage`, which fails without the fix, and `…ThatWasSetBackGivesNoOldRows`.
 
 In one run on 20,000 rows and a busy machine, such a file's joins and single reads took 1.7 to 1.8 times the processor time, and a load 1.2 times.
+
+**A fault of that fix,** which another model found before the release: the pragma also ran in a commit. After a rollback to a savepoint it read the schemas there, which lost the commit or crashed. It now runs only at a lock, while no file has a transaction. Test: `…ACommitToAttachedFilesSurvivesARollbackToASavepoint`, which fails without that.
+
+**Left open.** A file that has only ever been locked after another file keeps its cache, and so has those three ways round.

@@ -63,7 +63,7 @@ TEST_F(Locks, APlainBeginWaitsItsTurnUntilItsQueryHasProvedToOnlyRead) {
 }
 
 // Each reader joins the line, and keeps its turn until it is taken away. In order, they would need 12 s.
-TEST_F(Locks, AWriterPassesALineOfTransactionsThatOnlyRead) {
+void expect_to_pass_readers(const auto& connect, const std::string& write) {
   constexpr int crowd = 48;
   const SqlConnection writer = connect();
   writer.run("begin; select n from t where id = 1; update t set n = 1; commit");
@@ -86,9 +86,19 @@ TEST_F(Locks, AWriterPassesALineOfTransactionsThatOnlyRead) {
     });
   }
   while (waiting < crowd) std::this_thread::yield();
-  EXPECT_EQ(code_of(writer, "begin immediate"), SQLITE_OK);
+  EXPECT_EQ(code_of(writer, write), SQLITE_OK);
   EXPECT_LT(served, crowd);
   done.count_down();
+}
+
+TEST_F(Locks, AWriterPassesALineOfTransactionsThatOnlyRead) {
+  expect_to_pass_readers([&] { return connect(); }, "begin immediate");
+}
+
+TEST_F(Locks, AWriterWithATemporaryTablePassesThemToo) {
+  const std::string write = "create temp table mine(n); begin; update t set n = 2";
+  connect().run(write);  // so that it is known to write
+  expect_to_pass_readers([&] { return connect(); }, write);
 }
 
 TEST_F(Locks, ACopyToAnotherFileDoesNotWaitForTheSourcesWriter) {

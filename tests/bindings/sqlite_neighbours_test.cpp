@@ -103,6 +103,18 @@ TEST_F(Neighbours, ExclusiveLockingThatWasSetBackGivesNoOldRows) {
   EXPECT_EQ(sql.text("pragma ours.integrity_check"), "ok");
 }
 
+// That rollback makes SQLite forget its schemas.
+TEST_F(Neighbours, ACommitToAttachedFilesSurvivesARollbackToASavepoint) {
+  connect().run("analyze");
+  SqlConnection(dir_.file("stock")).run("create table moves(n)");
+  const SqlConnection sql(dir_.file("plain"), "unix");
+  sql.run("create table audit(n); attach 'file:" + dir_.file("stock") + "?vfs=wharf' as stock");
+  sql.run("attach 'file:" + dir_.file() + "?vfs=wharf' as ours");
+  sql.run("begin; create temp table scratch(n); insert into audit values(1); insert into moves values(1)");
+  sql.run("update t set n = 1; savepoint p; rollback to p; release p; commit");
+  EXPECT_EQ(sum(), 1000);
+}
+
 // To wait for one file's mutex, SQLite lets go of the others', and so would let a thread into the middle of a lock or commit.
 TEST_F(Neighbours, AFileInASharedCacheNeverWaitsForAnotherFilesMutex) {
   for (const std::string vfs : {"wharf", "unix"}) {
