@@ -8,4 +8,4 @@ A tester, which is a model, found this. `wait_for` timed out on a slow sync, the
 
 **Test.** `python.aio`, `test_a_read_after_a_cancelled_update…`. Both fail without the fix.
 
-**Cost.** That read holds up the loop for one flush, or without a majority until the timeout.
+**Cost.** That read holds up the loop for one flush, or for up to twice the timeout on a stalled disk or without a majority.
