@@ -11,7 +11,8 @@
 **The trial** did that to 0.6.0 by `LD_PRELOAD`. In 222 of 223 cuts nothing was lost. After the other, `e2fsck` itself gave up on an inode's checksum, and left the directory unusable.
 A first try put the blocks at 1 TiB, and before the main file's first truncation. It lost a main file, and two opens never ended, probably because `e2fsck` had made the log that long.
 
-With the fix as built, three runs of the script lost nothing in 108 cuts.
+With the fix as built, three runs of the script lost nothing in 108 cuts. A fourth, after the log's block had moved from the open to the first commit, failed at its 37th cut:
+even after `e2fsck`, a main file's name gave `Structure needs cleaning`. That was not traced, and the bug stays open.
 
 **Cost.** One sync for each session that commits, and 24 KiB for each file there. Elsewhere on ext4 such a session reads two entries of `/sys`.
 

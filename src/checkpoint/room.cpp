@@ -174,6 +174,9 @@ void allocate_needed(const Region& region, const FileSet& files) {
   settle_doubt(region, files);
   cover(room, [&] {
     const uint64_t needed = blocks_to_allocate(region, Reserve::whole);
+    // A new group may take the spare's place, which the log must then no longer need.
+    if (room.groups_wanted.load() > room.groups_covered.load())
+      Segments(region, files.side().log()).secure_round();
     const bool has_grown = needed > room.blocks_at_start.get();
     if (has_grown && needed > room.blocks_allocated.load() && !is_disk_tight(region))
       region.errors().attempt("checkpoint.grow_file", [&] { grow_ahead(region, files); });
@@ -292,6 +295,21 @@ void allocate_spare(const platform::File& file, platform::ByteRange range) {
   }
 }
 
+platform::ByteRange lend_spare_for_names(const platform::File& file, const FileHeader& header) {
+  const Grid grid(header.identity.page_bytes, header.identity.segment_bytes);
+  const std::optional<Root> root = read_root(file, grid, header.closed.root);
+  const uint64_t size = file.status().size;
+  const uint64_t bytes =
+      root ? std::min(size - std::min(size, grid.offset_of_block(root->end)), bytes_for_a_name) : 0;
+  if (bytes != 0) {
+    file.errors().attempt("checkpoint.give_back", [&] {
+      file.discard(size - bytes, bytes);
+      file.sync();
+    });
+  }
+  return {size - bytes, bytes};
+}
+
 void restore_spare(const Region& region, const FileSet& files) {
   region.errors().attempt("checkpoint.reserve", [&] {
     allocate_spare(files.main(), spare_range(region, files));
@@ -397,7 +415,10 @@ void restore_reserve(const Region& region, const FileSet& files) {
 }
 
 uint32_t pages_lacking_room(const Region& region, PageId id, const HasGroupOf& has_group_of) {
-  if (!is_short(region->checkpoint.room) || is_covered(region, id) || has_group_of(id)) return 0;
+  const RoomState& room = region->checkpoint.room;
+  if (!is_short(room) || is_covered(region, id)) return 0;
+  const PageId covered = pages_covered(room);
+  if ((id < covered || covered >= grid_of(region).group_pages) && has_group_of(id)) return 0;
   reached("room.gap_passed_over");
   return grid_of(region).group_pages - grid_of(region).index_of(id);
 }

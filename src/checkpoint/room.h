@@ -62,6 +62,9 @@ uint64_t spare_bytes(const Region& region);
 // Where the last closer allocates it. That harms nothing, however late it comes.
 platform::ByteRange spare_range(const Region& region, const FileSet& files);
 void allocate_spare(const platform::File& file, platform::ByteRange range);  // or as much of it as fits
+// For the first opener of a closed file, where a full disk takes not even an empty log. It frees the end of the spare, and
+// returns that range, which is to be allocated again once the side files are there.
+platform::ByteRange lend_spare_for_names(const platform::File& file, const FileHeader& header);
 // For a first opener that has removed a crashed session's log, whose space may have been all the room for the next one.
 void restore_spare(const Region& region, const FileSet& files);
 bool has_spare(const Region& region, const FileSet& files);  // perhaps

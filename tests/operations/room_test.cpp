@@ -650,6 +650,49 @@ TEST_F(SmallDisk, WithNoFreePageTakesTheEraseOfALongRange) {
   });
 }
 
+TEST_F(SmallDisk, ThatTheDatabaseItselfFillsTakesErases) {
+  on_disk("size=80m", [&] {
+    const std::string path = dir_.file("large"), value(100, 'v');
+    for (uint64_t free_kib = 1620; free_kib <= 1940; free_kib += 160) {
+      uint64_t rows = 0;
+      {
+        Database database = Database::open(path);
+        BulkLoader loader = database.bulk_load(database.table("t"));
+        while (rows < 100'000) loader.append(key_of(rows++), value);
+        loader.commit();
+      }
+      fill_disk();
+      fs::resize_file(dir_.file("other"), fs::file_size(dir_.file("other")) - (free_kib << 10));
+      Database database = Database::open(path);
+      const Table table = database.table("t");
+      const auto insert = [&](Transaction& txn) {
+        for (uint64_t row = rows; row < rows + 10; ++row) txn.put(table, key_of(row), value);
+      };
+      while (!caught([&] { database.update(insert); }, Errc::no_space)) rows += 10;
+      EXPECT_NO_THROW(database.update([&](Transaction& txn) { txn.erase(table, key_of(5)); })) << free_kib;
+      database.close();
+      for (const std::string& file : {path, dir_.file("other")}) fs::remove(file);
+    }
+  });
+}
+
+TEST_F(SmallDisk, ThatIsFullCompactsADatabaseOfLessThanAGroupAfterALargePutWasRefused) {
+  on_disk("size=32m", [&] {
+    const auto open_small = [&] { return Database::open(dir_.file("small")); };
+    put_rows(open_small(), "t", numbered_rows(1000, 100));
+    fill_disk();
+    EXPECT_THAT(
+        [&] {
+          put_rows(open_small(), "t", {{"large", std::string(20 << 20, 'x')}});
+        },
+        FailsWith(Errc::no_space));
+    Database database = open_small();
+    compact(database, {.pace = full_speed});
+    EXPECT_TRUE(contents_of(database.snapshot())["t"] == numbered_rows(1000, 100));
+    expect_sound(database);
+  });
+}
+
 TEST_F(SmallDisk, ThatIsFullIsCompactedAfterALargePutWasRefused) {
   on_disk("size=12m", [&] {
     Database database = open();
