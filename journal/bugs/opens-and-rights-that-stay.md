@@ -34,8 +34,7 @@ The door is also why `shutil.copytree` reports an error for a crashed database's
 
 ## A paused first opener of a closed file
 
-`admitted/paused-first-opener-stops-all-opens`. This one has a cure left to try. Ending the opener's memory is not enough. It holds an exclusive lock, which nobody can take from it, and under that it may rewrite the marks and replace the note.
-Neither can be called back. So a reader of a closed file would have to do neither, and offer its memory as a newcomer does, under no exclusive lock. That is a new protocol for opens, and needs the simulator's search first.
+`admitted/paused-first-opener-stops-all-opens`. [A cure was built](paused-first-opener-of-a-closed-file.md), and is not finished.
 
 ## A filter that kills for a child
 
