@@ -1,9 +1,12 @@
 #include "host/while_primary.h"
 
+#include <fcntl.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <array>
+#include <atomic>
 #include <csignal>
 #include <thread>
 
@@ -19,8 +22,41 @@ namespace {
 constexpr Time look_gap = std::chrono::milliseconds(20);
 constexpr Time election_grace = std::chrono::seconds(1);  // a primary may well win its own election
 constexpr Time ending_grace = std::chrono::seconds(5);
+constexpr Time proof_gap = std::chrono::seconds(1);
+constexpr Time proof_patience = std::chrono::seconds(5);  // a relay's restart takes less
 constexpr int cannot_run = 127;
 constexpr int killed_by_signal = 128;
+
+// A process that kills a group if the command dies. Linux does that only for the command's own child, and only if that keeps its user.
+class Warden {
+ public:
+  Warden() {
+    if (pipe2(ends_.data(), O_CLOEXEC) != 0) refuse_with_errno("make a pipe");
+    id_ = fork();
+    if (id_ < 0) refuse_with_errno("start a process");
+    if (id_ != 0) return;
+    setpgid(0, 0);
+    close(ends_[1]);
+    pid_t group = 0;
+    for (ssize_t size = 1; size > 0 || (size < 0 && errno == EINTR);) size = read(ends_[0], &group, sizeof group);
+    if (group > 1) kill(-group, SIGKILL);
+    _exit(0);
+  }
+  Warden(const Warden&) = delete;
+  Warden& operator=(const Warden&) = delete;
+
+  ~Warden() {
+    kill(id_, SIGKILL);
+    while (waitpid(id_, nullptr, 0) < 0 && errno == EINTR) continue;
+    for (const int end : ends_) close(end);
+  }
+
+  bool guard(pid_t group) const { return write(ends_[1], &group, sizeof group) > 0; }
+
+ private:
+  std::array<int, 2> ends_{};
+  pid_t id_;
+};
 
 // The program leads a group of its own, so that its children end with it.
 class Program {
@@ -35,7 +71,7 @@ class Program {
     if (id_ != 0) return;
     // The command ignores these for its own sake, and an exec would leave them ignored.
     for (const int ignored : {SIGPIPE, SIGXFSZ}) std::signal(ignored, SIG_DFL);
-    if (prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == parent)
+    if (prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == parent && warden_.guard(getpid()))
       execvp(arguments.front(), arguments.data());
     std::fprintf(stderr, "wharf cluster: cannot run %s: %s\n", arguments.front(),
                  std::generic_category().message(errno).c_str());
@@ -70,16 +106,45 @@ class Program {
     return kill(-id_, 0) == 0;
   }
 
+  Warden warden_;
   pid_t id_;
 };
 
+// A quorum's primary that is cut off, or whose relay is dead, is not told that it was replaced. But it then gets no fresh read.
+class Witness {
+ public:
+  explicit Witness(std::function<bool()> is_stopping) : is_stopping_(std::move(is_stopping)) {}
+
+  // For Options::interrupted.
+  bool gives_up() const {
+    const Time asked_at = asked_at_;
+    return asked_at != Time() && (steady_now() - asked_at > proof_patience || is_stopping_());
+  }
+
+  bool sees_quorum(Database& database) {
+    const bool is_onlooker = Database::State::engine_behind(database).pager().files().lookout() != nullptr;
+    if (steady_now() < proven_until_ || is_onlooker || !database.role().by_quorum) return true;
+    asked_at_ = steady_now();
+    const bool has_answer =
+        !caught([&] { (void)database.snapshot(Freshness::latest()); }, Errc::busy, Errc::interrupted, Errc::io);
+    asked_at_ = Time();
+    if (has_answer) proven_until_ = steady_now() + proof_gap;
+    return has_answer;
+  }
+
+ private:
+  std::function<bool()> is_stopping_;
+  std::atomic<Time> asked_at_{};
+  Time proven_until_{};
+};
+
 // The program's status. None once it is stopping, or the database's name leads to another file or to none.
-std::optional<int> run_on(Database database, std::vector<std::string>& words,
+std::optional<int> run_on(Database database, Witness& witness, std::vector<std::string>& words,
                           const std::function<bool()>& is_stopping) {
   const auto has_its_name = [&] {
     return Database::State::engine_behind(database).pager().files().main().has_its_name();
   };
-  const auto leads = [&] { return has_its_name() && database.wait_until_primary({}); };
+  const auto leads = [&] { return has_its_name() && database.wait_until_primary({}) && witness.sees_quorum(database); };
   while (!is_stopping() && has_its_name()) {
     if (!database.wait_until_primary(election_grace / 10) || !leads()) continue;
     const Program program(words);
@@ -105,8 +170,10 @@ int run_while_primary(const std::filesystem::path& path, std::vector<std::string
     while (!has_database_at(path) && std::filesystem::exists(Home(path).directory()) && !is_stopping())
       std::this_thread::sleep_for(look_gap);  // for a copy
     if (is_stopping()) return 0;
-    if (const auto status =
-            run_on(Database::open(path, {.read_only = true, .local_reads = true}), words, is_stopping))
+    Witness witness(is_stopping);
+    Options options{.read_only = true, .local_reads = true};
+    options.interrupted = [&] { return witness.gives_up(); };
+    if (const auto status = run_on(Database::open(path, options), witness, words, is_stopping))
       return *status;
   }
 }

@@ -447,6 +447,13 @@ TEST_F(Standbys, TheChildrenOfAProgramThatIsRunHaveTimeToEnd) {
   a_.expect_command({"run", "--", "sh", "-c", script, directory_.file("ready"), worker}, 0, "finished");
 }
 
+TEST_F(Standbys, TheChildrenOfAProgramThatIsRunDieWithTheCommand) {
+  const std::string lock = directory_.file("lock");
+  const char* script = R"(exec 3>"$0"; flock 3; sleep 250 & kill -9 $PPID; wait)";
+  a_.expect_command({"run", "--", "sh", "-c", script, lock}, -1, "");
+  EXPECT_EQ(run({"flock", "--wait", "100", lock, "true"}).status, 0);
+}
+
 TEST_F(Standbys, AProgramIsRunOnTheCopyThatHasReplacedTheFiles) {
   start_and_await({&b_});
   wharf::test::Process waiting([&] { execute({WHARF_COMMAND, "cluster", "run", b_.path(), "--", "true"}); });

@@ -745,6 +745,33 @@ TEST_F(Nodes, ACopyReplacesAStandbyUnderItsReaders) {
   expect_same_pages();
 }
 
+TEST_F(Nodes, WithOneBucketACommitWaitsForTheTailThatItWouldHaveToLinkTo) {
+  Options options = node_options();
+  options.geometry.page_bytes = 512;
+  options.geometry.segment_bytes = 16 << 10;
+  options.log_bytes_max = 16 << 20;
+  const std::string path = dir_.file("one-bucket");
+  put_rows(Database::open(path, options), "t", numbered_rows(8000, 40));
+  options.geometry.index_buckets = 1;
+  Node node(path, options);
+  node.lead(1);
+  options.timeout = 1s;
+  Database hasty = Database::open(path, options);
+  uint64_t row = 0;
+  const auto put_three = [&](Transaction& writes) {
+    for (const uint64_t step : {0, 15, 30}) writes.put(writes.create_table("t"), key_of(row + step), patterned(40, 99'999));
+  };
+  const auto is_told_to_wait = [&] {
+    const auto error = caught([&] { (void)hasty.update_deferred(put_three); }, Errc::busy, Errc::outcome_unknown);
+    return error && error->code() == Errc::busy;
+  };
+  for (; !is_told_to_wait(); row += 45) node.sync();
+  node.confirm_all();
+  (void)node.db.update_deferred(put_three);
+  node.confirm_all();
+  EXPECT_EQ(node.rows()[key_of(row)], patterned(40, 99'999));
+}
+
 TEST_F(Nodes, AnOnlookerSeesOnlyConfirmedCommitsAndGetsNoRound) {
   start_quorum();
   Database reader = open_as_onlooker(a_path_, node_options());

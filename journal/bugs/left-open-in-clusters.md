@@ -1,0 +1,12 @@
+# Lesser bugs of clusters that stay open
+
+Testers, which are models, and the simulator found these. The cures below were weighed by reading, and none was built.
+
+**An onlooker's snapshot expires at a checkpoint.** A checkpoint aims at what shared memory calls confirmed. An onlooker knows only what the log's last record calls so, which is up to 0.1 s older.
+The checkpoint could wait for such a record, but the relay writes that, and may itself be waiting for the checkpoint. It could write one, from the room that its own root needs on a full disk.
+Or the onlooker could hold the log's end and wait until that is confirmed. That looks safe, and is the one to try, but adds up to 0.1 s to many snapshots to spare a few a retry.
+
+**An increment stores every page after a host's restart.** A node keeps no list of its sessions' positions. One outside the pages can be put back by itself, and an increment would then leave out changed pages.
+
+**Two simulated standbys had not caught up after 200 million steps.** With `replica.forgets_soon` the primary keeps one generation in memory, so two standbys in different ones make it read each again from its start, and
+`replica.thin_slice` makes that one read for each record. That fits the 100 slices for each commit. Every call still sends a commit, and a real relay keeps eight generations. The seed passes now, but takes another path, so this is not proved.
