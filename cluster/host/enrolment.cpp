@@ -9,6 +9,7 @@ namespace {
 
 constexpr const char* file_name = "etcd";
 constexpr const char* founder_file_name = "founder";
+constexpr uint64_t sessions_to_commit = 2;
 constexpr const char* unnamed_founder = "-founder";  // until its relay has given it a name
 
 // The removed hosts are the members of a record of their own, since release 0.6 refuses one with a field that it does not know.
@@ -29,10 +30,11 @@ Record alone_after(const Record& old, const Enrolment& enrolment, const Point& l
   return record;
 }
 
-// Whether a host that confirmed alone up to `last` was a later primary than the one that made the record. Unless others were removed,
-// an only voter has confirmed no commit since then, and so can make way. A founding raises the epoch by one.
+// Whether a host that confirmed alone up to `last` was a later primary than the one that made the record, and that quorum has
+// confirmed no commit. It would have needed the sessions of two voters for that. A founding raises the epoch by one.
 bool supersedes(const Point& last, const Record& record) {
-  return record.voters.size() == 1 && std::pair(record.epoch - 1, record.opened.number) < last.rank();
+  return record.sessions < sessions_to_commit &&
+         std::pair(record.epoch - 1, record.opened.number) < last.rank();
 }
 
 void take_over(Record& record, const Enrolment& enrolment, const Point& last) {
@@ -102,7 +104,7 @@ void enrol(const Home& home, const Enrolment& enrolment, Duty duty, const Point&
   if (founds && !etcd.find()) reserve_record(etcd, last);
   if (founds || was_unseated(home, last.epoch)) {
     etcd.update([&](Record& record) {
-      if (supersedes(last, record) && !removals_of(enrolment).find()) take_over(record, enrolment, last);
+      if (supersedes(last, record)) take_over(record, enrolment, last);
       if (record.opened != last && record.opened.epoch <= last.epoch)
         throw Refused(
             "this host was a primary by itself, and etcd has another's cluster for its database, which may "
@@ -148,7 +150,7 @@ void seize(const Enrolment& enrolment, uint64_t last_epoch) {
   if (enrolment.name.empty()) throw Refused("no relay has run here yet; start one first");
   Etcd etcd = enrolment.client();
   const Point any_log{.epoch = last_epoch};
-  if (!etcd.find()) return etcd.create(alone_after({}, enrolment, any_log));
+  if (!etcd.find()) return etcd.create(alone_after({.sessions = sessions_to_commit}, enrolment, any_log));
   etcd.update([&](Record& record) { record = alone_after(record, enrolment, any_log); });
 }
 

@@ -75,6 +75,7 @@ void Founding::yield_if_replaced(const Answers& answers) {
       options_.log(printable("'" + theirs->from +
                              "' shows another primary, which may have been promoted later. " +
                              demote_host(home_, engine_)));
+      engine_.stop_leading();
     }
   }
 }

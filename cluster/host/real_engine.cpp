@@ -62,6 +62,7 @@ void RealEngine::join_quorum(const std::string& database_id) {
   write_quorum_file(path_, replica_ ? &pager().files().main() : nullptr, id);
   if (replica_) replica_->join_quorum();
   has_quorum_ = true;
+  stop_leading();
 }
 
 bool RealEngine::mark_machine() const {
@@ -171,6 +172,7 @@ std::string RealEngine::as_a_standby() const {
 }
 
 void RealEngine::suspend() {
+  is_draining_ = true;
   allow_writes(false);
   hold_writes();
   confirm_all();

@@ -62,7 +62,7 @@ class RealEngine final : public Engine {
   uint64_t stream_end() const { return replica_.value().last().number; }
   void stop_leading() { is_draining_ = false; }
   std::string as_a_standby() const;
-  // The first durably makes a primary a standby whose writers wait. The second takes that back, in the same epoch.
+  // The first durably holds the writers of a primary, which leads on as after `stop_writers`. The second takes that back, in the same epoch.
   void suspend();
   void resume() { replica_.value().confirm_alone_again(); }
 

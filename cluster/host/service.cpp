@@ -291,6 +291,12 @@ HostReport Service::report() {
   observer_.list_weaknesses(observer_.condition(mode_, probe_.failure()), report);
   if (!last_trouble_.empty() && steady_now() - trouble_at_ < trouble_lasts)
     report.problems.push_back(last_trouble_);
+  if (engine_.has_quorum() && !enrolment_) {
+    const auto complain = [&] {
+      fail_in_quorums_place(Errc::busy, home_.database().string(), "has found no other");
+    };
+    report.problems.push_back(printable(caught(complain, Errc::busy).value().what()));
+  }
   if (founding_) report.problems.push_back(founding_->problem());
   if (enrolment_ && relay_.record() == nullptr)
     report.problems.emplace_back("etcd has not listed this host yet");

@@ -38,7 +38,8 @@ class Warden {
     setpgid(0, 0);
     close(ends_[1]);
     pid_t group = 0;
-    for (ssize_t size = 1; size > 0 || (size < 0 && errno == EINTR);) size = read(ends_[0], &group, sizeof group);
+    for (ssize_t size = 1; size > 0 || (size < 0 && errno == EINTR);)
+      size = read(ends_[0], &group, sizeof group);
     if (group > 1) kill(-group, SIGKILL);
     _exit(0);
   }
@@ -125,8 +126,8 @@ class Witness {
     const bool is_onlooker = Database::State::engine_behind(database).pager().files().lookout() != nullptr;
     if (steady_now() < proven_until_ || is_onlooker || !database.role().by_quorum) return true;
     asked_at_ = steady_now();
-    const bool has_answer =
-        !caught([&] { (void)database.snapshot(Freshness::latest()); }, Errc::busy, Errc::interrupted, Errc::io);
+    const bool has_answer = !caught([&] { (void)database.snapshot(Freshness::latest()); }, Errc::busy,
+                                    Errc::interrupted, Errc::io);
     asked_at_ = Time();
     if (has_answer) proven_until_ = steady_now() + proof_gap;
     return has_answer;
@@ -144,7 +145,9 @@ std::optional<int> run_on(Database database, Witness& witness, std::vector<std::
   const auto has_its_name = [&] {
     return Database::State::engine_behind(database).pager().files().main().has_its_name();
   };
-  const auto leads = [&] { return has_its_name() && database.wait_until_primary({}) && witness.sees_quorum(database); };
+  const auto leads = [&] {
+    return has_its_name() && database.wait_until_primary({}) && witness.sees_quorum(database);
+  };
   while (!is_stopping() && has_its_name()) {
     if (!database.wait_until_primary(election_grace / 10) || !leads()) continue;
     const Program program(words);

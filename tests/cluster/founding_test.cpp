@@ -1,5 +1,6 @@
 // Lagging standbys are given a quorum, with the relays started in every order.
 #include "fleet.h"
+#include "host/glance.h"
 #include "refusals.h"
 
 namespace wharf::cluster::test {
@@ -73,14 +74,38 @@ TEST_F(Founding, AReplacedPrimaryThatStartsFirstWaitsForTheOthers) {
 
 TEST_F(Founding, ALaterPrimaryTakesOverAQuorumThatHasConfirmedNothing) {
   replace_a_by_b();
-  std::filesystem::remove_all(a_.home());  // so that it knows of nobody to ask
-  a_.relay_options = {"--etcd", etcd_.options().endpoints.front()};
-  a_.start();
-  a_.await_status(1, "this host is the only voter");
+  const Glance founder = glance_at(a_.path());
+  Etcd(etcd_.options(), founder.database)
+      .create(Record::found("a", a_.address(), {founder.epoch, founder.commit}));
   start(b_);
   b_.await_status(1, "voters    b");
   start(c_);
   expect_both_tables(c_, 1, "b, c");
+}
+
+TEST_F(Founding, ALaterPrimaryLeavesAQuorumAloneThatHasShrunkToOneVoter) {
+  stop_all();
+  for (Site* host : {&a_, &b_}) start_with_etcd(*host);
+  a_.await_status(1, "does not answer");
+  a_.expect_command({"promote", "--accept-loss"}, 0, "once a second host");
+  a_.await_status(1, "voters    a, b");
+  c_.expect_command({"promote", "--accept-loss"}, 0, "");
+  b_.stop();
+  start(b_, {"--no-vote"});
+  a_.await_status(1, "this host is the only voter");
+  start(c_);
+  c_.await_status(1, "etcd has another's cluster");
+  a_.await_status(1, "this host is the only voter");
+}
+
+TEST_F(Founding, APrimaryThatWaitsSendsItsCommitsAndIsHeard) {
+  stop_all();
+  a_.open().table("second");
+  start_with_etcd(a_);
+  start(b_, {"--etcd", etcd_.options().endpoints.front(), "--failover-after", "3600"});
+  b_.await_status(1, "following");
+  b_.expect_command({"promote", "--accept-loss"}, 2, "is still there");
+  EXPECT_TRUE(b_.open().snapshot().find_table("second"));
 }
 
 TEST_F(Founding, NothingIsConfirmedWhileEtcdIsAwayThoughTheRelayRestarts) {

@@ -345,10 +345,12 @@ TEST_F(OneHistory, AProgramIsStoppedOnAPrimaryWhoseRelayHasDied) {
   start_all("voters    a, b, c");
   const std::string log = directory_.file("program");
   const char* script = R"(trap 'echo stopped >"$0"; exit' TERM; echo runs >"$0"; sleep 250 & wait)";
-  const wharf::test::Process command(
-      [&] { execute({WHARF_COMMAND, "cluster", "run", a_.path(), "--", "sh", "-c", script, log}); });
-  await("the program to run",
-        [&] { return a_.command({"switch", "--to", "a"}).status == 0 && file_text(log) == "runs\n"; });
+  const wharf::test::Process command([&] {
+    execute({WHARF_COMMAND, "cluster", "run", a_.path(), "--", "sh", "-c", script, log});
+  });
+  await("the program to run", [&] {
+    return a_.command({"switch", "--to", "a"}).status == 0 && file_text(log) == "runs\n";
+  });
   a_.kill();
   await("the program to stop", [&] { return file_text(log) == "stopped\n"; });
 }

@@ -759,10 +759,12 @@ TEST_F(Nodes, WithOneBucketACommitWaitsForTheTailThatItWouldHaveToLinkTo) {
   Database hasty = Database::open(path, options);
   uint64_t row = 0;
   const auto put_three = [&](Transaction& writes) {
-    for (const uint64_t step : {0, 15, 30}) writes.put(writes.create_table("t"), key_of(row + step), patterned(40, 99'999));
+    for (const uint64_t step : {0, 15, 30})
+      writes.put(writes.create_table("t"), key_of(row + step), patterned(40, 99'999));
   };
   const auto is_told_to_wait = [&] {
-    const auto error = caught([&] { (void)hasty.update_deferred(put_three); }, Errc::busy, Errc::outcome_unknown);
+    const auto error =
+        caught([&] { (void)hasty.update_deferred(put_three); }, Errc::busy, Errc::outcome_unknown);
     return error && error->code() == Errc::busy;
   };
   for (; !is_told_to_wait(); row += 45) node.sync();
