@@ -1,0 +1,17 @@
+#!/usr/bin/env bash
+# c is removed while it is down. The quorum ends with `leave`, and a gets lagging standbys. c joins with an empty folder, follows, and its relay restarts.
+# Right: c follows again. CONTROL=1 removes c while its relay runs.
+source "$(dirname "$0")/../lib.sh"
+source "$support/hosts.bash"
+with_hosts <<'END'
+from hosts import *
+etcd = Etcd(); a, b, c = all_ = hosts("abc"); set_up(all_, etcd=etcd); time.sleep(1.5)
+if not CONTROL: c.stop()
+for h in (c, b): must("cluster", "remove", a.db, h.name)
+for h in (c, b, a): h.stop()
+must("cluster", "leave", a.db); must("cluster", "init", a.db, "--lagging"); a.start(); c.empty(); c.start()
+await_(lambda: c.has("k", "first"), "c follows"); time.sleep(2)
+c.stop(); c.start(); must("put", a.db, "t", "k", "second")
+if not comes_true(lambda: c.has("k", "second"), 10): wrong(f"c has stopped: {c.status()['problems']}; read {get(c, 'k')[0]}; promote {c.cluster('promote', '--accept-loss')}")
+right("c follows")
+END
