@@ -124,7 +124,8 @@ void enrol(const Home& home, const Enrolment& enrolment, Duty duty, const Point&
     } else if (record.members.contains(name)) {
       record.move(name, enrolment.address, duty);
     } else {
-      if (is_listed_in(removals_of(enrolment), name)) {
+      // Commits wait for a quorum's second host, and to prove a key absent can take a second.
+      if (record.sessions >= sessions_to_commit && is_listed_in(removals_of(enrolment), name)) {
         if (last != Point())
           throw Refused("'" + name +
                         "' was removed from the cluster. To add it again, give it an empty folder");

@@ -27,7 +27,8 @@ bool Founding::is_candidate() const {
 Founding::Answers Founding::ask(const RelayOptions& options, uint64_t epoch) {
   Answers answers;
   try {
-    answers.has_record = Etcd(options.etcd, options.database).find().has_value();
+    answers.etcd = std::make_unique<Etcd>(options.etcd, options.database);
+    answers.has_record = answers.etcd->find().has_value();
   } catch (const Refused& refused) {
     answers.etcd_failure = refused.what();
   }
@@ -56,7 +57,7 @@ bool Founding::tend(Time now) {
   const std::string before = std::exchange(obstacle_, obstacle_in(answers));
   if (obstacle_.empty()) {
     try {
-      found(0);
+      found(*answers.etcd, 0);
       return true;
     } catch (const Refused& refused) {
       obstacle_ = refused.what();
@@ -101,18 +102,18 @@ std::string Founding::obstacle_in(const Answers& answers) const {
                 "cluster promote` here");
 }
 
-void Founding::found(uint64_t epoch_min) {
+void Founding::found(Etcd& etcd, uint64_t epoch_min) {
   if (duty_ != Duty::vote) throw Refused("the first member of a cluster must vote");
   Record record = Record::found(options_.name, options_.address, engine_.confirmed());
   record.epoch = std::max(record.epoch, epoch_min);
-  Etcd(options_.etcd, engine_.database_id()).create(record);
+  etcd.create(record);
 }
 
 void Founding::force() {
   engine_.check_may_lead();
-  if (Etcd(options_.etcd, engine_.database_id()).find())
-    throw Refused("etcd has a quorum of this database, which this host is about to join");
-  found(epoch_by_clock());
+  Etcd etcd(options_.etcd, engine_.database_id());
+  if (etcd.find()) throw Refused("etcd has a quorum of this database, which this host is about to join");
+  found(etcd, epoch_by_clock());
 }
 
 std::string Founding::problem() const {

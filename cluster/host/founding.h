@@ -26,6 +26,7 @@ class Founding {
  private:
   struct Answers {
     std::map<std::string, std::optional<Greeting>> peers;  // by address. Only a candidate asks them
+    std::unique_ptr<Etcd> etcd;                            // which has found a member that answers
     bool has_record = false;
     std::string etcd_failure;
   };
@@ -34,7 +35,7 @@ class Founding {
   bool is_candidate() const;
   void yield_if_replaced(const Answers& answers);
   std::string obstacle_in(const Answers& answers) const;
-  void found(uint64_t epoch_min);
+  void found(Etcd& etcd, uint64_t epoch_min);
 
   const Home& home_;
   RealEngine& engine_;

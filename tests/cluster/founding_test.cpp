@@ -77,7 +77,7 @@ TEST_F(Founding, ALaterPrimaryTakesOverAQuorumThatHasConfirmedNothing) {
   const Glance founder = glance_at(a_.path());
   Etcd(etcd_.options(), founder.database)
       .create(Record::found("a", a_.address(), {founder.epoch, founder.commit}));
-  start(b_);
+  start_with_etcd(b_);
   b_.await_status(1, "voters    b");
   start(c_);
   expect_both_tables(c_, 1, "b, c");
@@ -106,6 +106,14 @@ TEST_F(Founding, APrimaryThatWaitsSendsItsCommitsAndIsHeard) {
   b_.await_status(1, "following");
   b_.expect_command({"promote", "--accept-loss"}, 2, "is still there");
   EXPECT_TRUE(b_.open().snapshot().find_table("second"));
+}
+
+TEST_F(Founding, NeedsNoAnswerFromEtcdsFirstMember) {
+  const Port dead;
+  const std::string url = etcd_.options().endpoints.front();
+  a_.stop();
+  start(a_, {"--etcd", "http://" + dead.address() + "," + url + "," + url});
+  a_.await_status(0, "voters    a, b, c");
 }
 
 TEST_F(Founding, NothingIsConfirmedWhileEtcdIsAwayThoughTheRelayRestarts) {

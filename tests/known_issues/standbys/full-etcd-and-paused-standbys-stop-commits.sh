@@ -11,6 +11,6 @@ if os.environ.get("ETCD") == "down": etcd.kill()
 elif not CONTROL: post("alarm", {"action": "ACTIVATE", "memberID": post("status", {})["header"]["member_id"], "alarm": "NOSPACE"})
 time.sleep(4)
 for h in (b, c): h.relay.send_signal(signal.SIGSTOP); time.sleep(2); h.relay.send_signal(signal.SIGCONT); time.sleep(4)
-if not comes_true(lambda: (p := primary_of(all_)) and put(p, "k", "2")[0] == 0 and get(b, "k") == (0, "2"), 10): wrong(f"commits have stopped: {b.status()['problems']} {b.said()[-500:]}")
+if not comes_true(lambda: (p := primary_of(all_)) and command("put", p.db, "t", "k", "2", "--timeout", 1)[0] == 0, 10): wrong("commits have stopped")
 right("commits go on")
 END

@@ -12,6 +12,6 @@ for h in (c, b, a): h.stop()
 must("cluster", "leave", a.db); must("cluster", "init", a.db, "--lagging"); a.start(); c.empty(); c.start()
 await_(lambda: c.has("k", "first"), "c follows"); time.sleep(2)
 c.stop(); c.start(); must("put", a.db, "t", "k", "second")
-if not comes_true(lambda: c.has("k", "second"), 10): wrong(f"c has stopped: {c.status()['problems']}; read {get(c, 'k')[0]}; promote {c.cluster('promote', '--accept-loss')}")
+if not comes_true(lambda: c.has("k", "second"), 10): wrong(f"c has stopped: {c.status()['problems']}")
 right("c follows")
 END
