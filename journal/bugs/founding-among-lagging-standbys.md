@@ -10,7 +10,7 @@ A tester, which is a model, found these in unreleased code. The tests are in `te
 | A second tester found that a stray promotion took over a quorum that had committed, and then shrunk | The first fix took one voter for proof that nothing was confirmed | The count of sessions proves it, since that never falls | `ALaterPrimaryLeavesAQuorumAlone…` |
 | It also promoted a standby beside a primary that was waiting, and lost a commit | The first fix made that primary stop leading | It goes on sending, so the promotion is refused | `APrimaryThatWaitsSends…` |
 
-**Cost.** Commits wait while etcd or any host is away at the conversion, until the operator promotes a host or drops `--etcd`. A founder whose record is taken over has begun an epoch, and so is `parted`.
+**Cost.** Commits wait while etcd or any host is away at the conversion, until the operator promotes a host or drops `--etcd`. A founder whose record is taken over has begun an epoch, and so is `parted`. With a silent member of etcd the pause is 2 s, of which one goes on proving that there is no record. To confirm commits meanwhile would bring back the second bug.
 
 **Left.** If a standby is promoted while it is cut off, and the others form a quorum meanwhile, both sides confirm commits. The quorum stands, and the promoted host stops and keeps its files.
 This needs a founder that does not know of that host, or a cut between that host's answer and its invitation.
