@@ -19,4 +19,4 @@ even after `e2fsck`, a main file's name gave `Structure needs cleaning`. That wa
 **What is left.** A main file that was copied, shortened or made by an earlier release still has that moment once, and so does any file that outgrows its block of 340 extents.
 With `/sys` hidden, nothing is done.
 
-**Test.** `NoJournal.BothFilesKeepMoreExtentsThanAnInodeHolds`.
+**Test.** `NoJournal.BothFilesOutgrowTheirInodesBeforeTheFirstCommitIsWritten`.

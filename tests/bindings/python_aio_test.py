@@ -1,10 +1,10 @@
 """wharf.aio."""
 import asyncio
+import itertools
 import os
 import subprocess
 import tempfile
 import threading
-import time
 import unittest
 from pathlib import Path
 from unittest import mock
@@ -66,16 +66,15 @@ class Aio(unittest.IsolatedAsyncioTestCase):
         self.assertEqual(self.rows(), {b"later": b"v"})
 
     async def test_updates_do_not_each_look_at_a_crowd_of_idle_tasks(self) -> None:
-        def slowly(loop: object) -> set[object]:
-            until = time.thread_time() + 0.1
-            while time.thread_time() < until:
-                pass
-            return set()
-
-        with mock.patch("asyncio.all_tasks", side_effect=slowly) as looks:
+        done = asyncio.Event()
+        idle = asyncio.gather(*(done.wait() for _ in range(1000)))
+        slow_looks = mock.patch("time.thread_time", side_effect=itertools.count(step=3600))
+        with slow_looks, mock.patch("asyncio.all_tasks", wraps=asyncio.all_tasks) as looks:
             for _ in range(20):
                 await self.put(b"k")
-        self.assertLess(looks.call_count, 20)
+        done.set()
+        await idle
+        self.assertLessEqual(looks.call_count, 1)
 
     @unittest.skipUnless(hasattr(asyncio.Task, "cancelling"), "every update waits for the loop")
     async def test_a_backlog_and_an_old_cancellation_do_not_tie_updates_to_the_loop(self) -> None:

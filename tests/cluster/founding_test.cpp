@@ -149,6 +149,17 @@ TEST_F(Founding, RelaysThatAreStartedWithoutEtcdAgainGoOnAsBefore) {
   a_.open().table("third");
 }
 
+TEST_F(Founding, AStandbyWhoseEtcdHasNoQuorumStopsNoCommitAndGoesOnFollowing) {
+  b_.stop();
+  start_with_etcd(b_);
+  b_.await_status(1, "start the primary's relay with --etcd");
+  b_.await_status(1, "following");
+  a_.open().table("second");
+  EXPECT_TRUE(b_.open().snapshot().find_table("second"));
+  a_.stop();
+  a_.open().table("third");
+}
+
 TEST_F(Founding, AStandbyThatWasGivenEtcdIsPromotedIntoAQuorum) {
   b_.stop();
   start_with_etcd(b_);

@@ -2,11 +2,13 @@
 #include <fcntl.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
+
+#include <fstream>
 
 #include "operations/fixture.h"
 #include "pager/pager.h"
 #include "platform/calls.h"
-#include "platform/extents.h"
 #include "platform/instrumented/hooks.h"
 #include "store/audit.h"
 
@@ -252,6 +254,16 @@ TEST_F(UnusualHost, AClosedDatabaseOfOneRowTakesUnderAMegabyte) {
   EXPECT_LT(fs::file_size(path_), 1'000'000);
 }
 
+bool is_on_ext4_with_no_journal(const std::string& path) {
+  struct stat status {};
+  EXPECT_EQ(stat(path.c_str(), &status), 0);
+  const fs::path disk =
+      fs::weakly_canonical(concat("/sys/dev/block/", major(status.st_dev), ":", minor(status.st_dev)));
+  std::string task;
+  std::ifstream("/sys/fs/ext4" / disk.filename() / "journal_task") >> task;
+  return task == "<none>";
+}
+
 TEST_F(UnusualHost, OneSmallCommitSyncsNoReserveAndTakesOneSegment) {
   for (const char* value : {"1", "2"}) put_rows(Database::open(path_), "t", {{"key", value}});
   in_child([&] {
@@ -262,7 +274,7 @@ TEST_F(UnusualHost, OneSmallCommitSyncsNoReserveAndTakesOneSegment) {
     const Database database = Database::open(path_);
     put_rows(database, "t", {{"key", "3"}});
     // The main file, the log's zeros and its header, the in-use mark, and the commit. With no journal, the log's extents too.
-    EXPECT_EQ(syncs, extents_past_end(path_ + "-commits") == 5 ? 6 : 5);
+    EXPECT_EQ(syncs, is_on_ext4_with_no_journal(path_) ? 6 : 5);
     const uint64_t one_segment = segment_stride(Geometry().segment_bytes);
     EXPECT_LE(fs::file_size(path_ + "-commits"), one_segment);
     put_rows(database, "t", {{"key", "4"}});
