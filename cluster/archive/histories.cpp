@@ -5,13 +5,29 @@
 namespace wharf::archive {
 namespace {
 
+// The database of which a stretch's newest base was taken. What is not known is 0.
+struct Source {
+  DatabaseName name;
+  ops::Restoration restoration;
+};
+
 // What the archive has of one history without a gap.
 struct Stretch {
   End end;
   Path path;
   Point first;
   uint64_t first_serial;
+  Source source{};
 };
+
+Source source_of(Store& store, const Path& path, std::span<const DatabaseName> databases) {
+  if (path.bases.empty()) return {};
+  uint64_t id = 0;
+  caught([&] { id = read_manifest(store, path.bases.back()->name).database_id; }, Errc::corrupt);
+  const auto name = std::ranges::find(databases, id, &DatabaseName::id);
+  if (name == databases.end()) return {};
+  return {*name, read_restoration(store, *name).value_or(ops::Restoration())};
+}
 
 Stretch stretch_to(Catalog& catalog, const End& end) {
   Stretch stretch{end, catalog.path_to(end.commit), end.point(), end.serial};
@@ -36,7 +52,13 @@ bool parted_after_the_end_of(Catalog& catalog, const Stretch& later, const Stret
     const bool is_own = other != nullptr
                             ? other->object->name.tag != later.end.tag
                             : earlier.first.number == later.first.number && earlier.first != later.first;
-    return is_own && later.first_serial >= earlier.end.serial && !later.path.bases.empty() &&
+    const ops::Restoration& restoration = later.source.restoration;
+    const bool has_written_in_its_place = restoration.first_own != 0 && later.source.name.origin != 0 &&
+                                          later.source.name.origin == earlier.source.name.id &&
+                                          later.end.commit.number >= restoration.first_own;
+    // A base's time may be far later than its commit's, so only the restore's shows that this came after that end.
+    return (is_own || has_written_in_its_place) && restoration.time >= earlier.end.time &&
+           later.first_serial >= earlier.end.serial && !later.path.bases.empty() &&
            later.path.bases.front()->name.times.low >= earlier.end.time;
   }
   auto step = std::ranges::partition_point(
@@ -60,12 +82,19 @@ bool was_in_use_after(const Catalog& catalog, const Stretch& stretch, const End&
          stretch.end.time > other.time + overtaking_max;
 }
 
+// Its higher numbers may then be those of its own commits, and show no gap.
+bool was_restored_beside(const Stretch& later, const Stretch& earlier) {
+  const RecordTime time = later.source.restoration.time;
+  return time != 0 && time < earlier.end.time && earlier.source.name.id != 0 &&
+         earlier.source.name.id != later.source.name.id;
+}
+
 bool takes_place_of(Catalog& catalog, const Stretch& later, const Stretch& earlier) {
   const bool follows_gap = later.first.number > earlier.end.commit.number;
   // An epoch has one line of commits, but a database may have been taken back along it.
   if (follows_gap && later.first.epoch == earlier.end.tag && !was_in_use_after(catalog, earlier, later.end))
     return true;
-  if (follows_gap || later.first == earlier.end.point())
+  if ((follows_gap && !was_restored_beside(later, earlier)) || later.first == earlier.end.point())
     return later.first_serial >= earlier.end.serial && later.end.serial > earlier.end.serial;
   return parted_after_the_end_of(catalog, later, earlier);
 }
@@ -77,6 +106,9 @@ std::vector<End> latest_among(Catalog& catalog, const std::vector<End>& ends) {
   std::vector<Stretch> stretches;
   stretches.reserve(ends.size());
   for (const End& end : ends) stretches.push_back(stretch_to(catalog, end));
+  if (const std::vector<DatabaseName> databases = databases_in(catalog.store()); databases.size() > 1) {
+    for (Stretch& stretch : stretches) stretch.source = source_of(catalog.store(), stretch.path, databases);
+  }
   std::vector<End> latest;
   for (const Stretch& stretch : stretches) {
     const auto replaces_it = [&](const Stretch& other) {

@@ -30,6 +30,11 @@ uint64_t keep_reach(Catalog& catalog, const Head& head) {
   return 0;
 }
 
+void put_name(Store& store, const DatabaseName& name, const Pager& pager) {
+  const std::optional<ops::Restoration> restoration = ops::read_restoration(pager.files().main(), name.id);
+  put_object(store, name.text(), restoration ? bytes_of(*restoration) : ByteSpan());
+}
+
 }  // namespace
 
 // Of two databases that come to an empty place at once, at least one sees the other at its second look.
@@ -41,11 +46,11 @@ DatabaseName admit(Store& store, const Pager& pager) {
   if (const auto origin = ops::read_origin(pager.files().main(), id);
       origin && find(origin->database_id) != others.end()) {
     const DatabaseName name{id, origin->database_id};
-    put_object(store, name.text(), {});
+    put_name(store, name, pager);
     return name;
   }
   if (others.empty()) {
-    put_object(store, DatabaseName{id}.text(), {});
+    put_name(store, {id}, pager);
     others = databases_in(store);
     std::erase_if(others, [&](const DatabaseName& other) { return other.id == id || other.origin != 0; });
     if (others.empty()) return {id};
@@ -77,7 +82,7 @@ void LogStreamer::run_round(RecordTime base_time, bool insists) {
   if (!admitted_ || !has_name()) {
     admitted_.reset();
     admitted_ = admit(store_, pager_);
-    if (!has_name()) put_object(store_, admitted_->text(), {});
+    if (!has_name()) put_name(store_, *admitted_, pager_);
     if (has_end_) doubt_base();
   }
   const std::optional<Head> stored = read_head(store_);

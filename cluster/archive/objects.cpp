@@ -122,6 +122,12 @@ std::optional<Head> read_head(Store& store, const std::string& name) {
   return head;
 }
 
+std::optional<ops::Restoration> read_restoration(Store& store, const DatabaseName& name) {
+  std::optional<ops::Restoration> restoration;
+  caught([&] { restoration = get_whole<ops::Restoration>(store, name.text()); }, Errc::corrupt);
+  return restoration;
+}
+
 Manifest read_manifest(Store& store, const BaseName& name) {
   const auto manifest = get_whole<Manifest>(store, name.text());
   if ((manifest.root_features & ~known_features) != 0) fail_too_new(store, name.text());

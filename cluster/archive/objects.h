@@ -5,6 +5,7 @@
 #include "archive/names.h"
 #include "archive/store.h"
 #include "base/page_image.h"
+#include "ops/restore_target.h"
 
 namespace wharf::archive {
 
@@ -32,6 +33,9 @@ struct Head {
 
 // Nullopt if it is missing or damaged, since it is only a hint.
 std::optional<Head> read_head(Store& store, const std::string& name = head_name);
+
+// It is the body of a restored database's name. Nullopt if that has none, or is damaged.
+std::optional<ops::Restoration> read_restoration(Store& store, const DatabaseName& name);
 
 struct Manifest {
   uint64_t database_id = 0;

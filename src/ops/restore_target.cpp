@@ -64,7 +64,19 @@ void remove_log_of(const File& replaced, const File& successor) {
   if (remove_log(*log)) successor.sync_directory(path);
 }
 
+bool is_file_of(const File& file, uint64_t database_id) {
+  std::optional<FileHeader> header;
+  caught([&] { header = read_file_header(file); }, Errc::corrupt, Errc::incompatible, Errc::io);
+  return header && header->identity.database_id == database_id;
+}
+
 }  // namespace
+
+std::optional<Restoration> read_restoration(const File& file, uint64_t database_id) {
+  Restoration restoration;
+  file.read(Restoration::offset, mutable_bytes_of(restoration));
+  return is_sealed(bytes_of(restoration), database_id) ? std::optional(restoration) : std::nullopt;
+}
 
 RestoreTarget::RestoreTarget(const std::filesystem::path& target, const RestoreOptions& options,
                              std::vector<const File*> sources, Objection objection)
@@ -117,6 +129,10 @@ void RestoreTarget::finish(PageId page_limit, uint64_t features, Origin origin, 
                   pages().finish(page_limit, database_id, horizon, features), heritage);
   seal(mutable_bytes_of(origin), database_id);
   file.write(Origin::offset, bytes_of(origin));
+  Restoration restoration{.time = record_time_now()};
+  if (old_ && is_file_of(*old_, origin.database_id)) restoration.first_own = heritage.history_end.commit + 1;
+  seal(mutable_bytes_of(restoration), database_id);
+  file.write(Restoration::offset, bytes_of(restoration));
   const uint64_t full_size = allocate_first_reserve(file);
   const uint64_t size = file.status().size;
   // It may have to give the name back, so nobody must commit to it before that is settled.

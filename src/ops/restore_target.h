@@ -7,12 +7,26 @@
 
 #include "files/file_header.h"
 #include "files/pending_file.h"
+#include "log/record.h"
 #include "ops/backup_format.h"
 #include "ops/meter.h"
 #include "platform/output.h"
 #include "store/whole_file.h"
 
 namespace wharf::ops {
+
+// When a main file was restored, which none of its own commits can precede. It follows the Origin, and is sealed likewise.
+struct Restoration {
+  static constexpr uint64_t offset = Origin::offset + sizeof(Origin);
+
+  uint64_t checksum = 0;
+  RecordTime time = 0;
+  CommitNumber first_own = 0;  // 0 unless it replaced a file of the very database that it came from
+};
+static_assert(sizeof(Origin) + sizeof(Restoration) <= origin_bytes_max);
+
+// Releases before 0.7 wrote none.
+std::optional<Restoration> read_restoration(const platform::File& file, uint64_t database_id);
 
 class RestoreTarget {
  public:

@@ -18,6 +18,10 @@ class Copies : public Archive {
     fs::create_directory(directory_.file("live"));
     path_ = directory_.file("live/port.db");
   }
+  void use(const std::string& path) {
+    database_.reset();
+    path_ = path;
+  }
   void copy(const char* from, const char* to) {
     database_.reset();
     fs::remove_all(directory_.file(to));
@@ -157,6 +161,46 @@ TEST_F(Copies, OneWhoseOwnCommitsAreAllInItsBaseTakesOver) {
   expect_restores("latest", mended);
   expect_command({"archive", "prune", place_, "--keep", "0s"}, 0);
   expect_command(restoring(bad.point), 1);
+}
+
+TEST_F(Copies, OneThatWasWrittenBesideTheDatabaseDoesNotTakeOverByALaterBase) {
+  const std::string staging = directory_.file("staging.db"), live = path_;
+  for (const int commits : {1, 40}) {  // so that its number is below the archive's end, or past it
+    const State early = write();
+    take_base();
+    expect_command({"restore", staging, "--replace", "--archive", place_, "--until", early.point}, 0);
+    use(staging);
+    write(commits);
+    use(live);
+    const State last = write(20);
+    take_base();
+    expect_command({"archive", "base", staging, place_}, 0);
+    expect_command(restoring("latest"), 2, last.point);
+    expect_command({"archive", "prune", place_, "--keep", "0s"}, 0);
+    expect_restores(last.point, last);
+    fs::remove_all(place_);
+  }
+}
+
+TEST_F(Copies, ABackupFromBeforeTheArchiveTakesOverOnceItHasReplacedTheDatabaseAndIsWritten) {
+  const std::string old = directory_.file("old.bak"), staging = directory_.file("staging.db");
+  for (const auto& [replaces, writes] : {std::pair(true, true), {true, false}, {false, true}}) {
+    write();
+    backup(database(), old);
+    const State undone = write(20);
+    take_base();
+    use(replaces ? path_ : staging);
+    expect_command({"restore", path_, old, "--replace"}, 0);
+    const State last = writes ? write() : State(database());
+    take_base();
+    if (replaces && writes) {
+      expect_restores("latest", last);
+    } else {
+      expect_command(restoring("latest"), 2, undone.point);
+    }
+    fs::remove_all(place_);
+    fs::remove(old);
+  }
 }
 
 TEST_F(Copies, OneThatIsPutBackAheadOfTheArchiveAnswersForNoUndoneTime) {
