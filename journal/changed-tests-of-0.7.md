@@ -4,6 +4,7 @@ A checker read every change since 0.6.0 (3fdcd5a2) to an existing test, simulato
 It also read the changes to the testers' fault scripts, which are outside the repository. The checker and all the authors are models, and the checker wrote none of these changes.
 The verdicts come from reading the diffs, unless a row says more. Tests that were only added are left out.
 [Another page](weakened-checks.md) has the simulator's excuses, and the checker's own changes.
+A reviewer, which is a model too and wrote none of them, judged [the later changes](#the-reviewers-verdicts).
 
 ## Weaker
 
@@ -42,3 +43,48 @@ The verdicts come from reading the diffs, unless a row says more. Tests that wer
 - The cluster's simulator lets other hosts forget while one's image is kept, and the model has three more searches.
 - `ASpareThatIsPausedAtItsStart…` also runs without `close_range`, and `Identity.TheOtherSideOfAnOverlay…` also tries a restore.
 - Three tests check the result of a fork.
+
+## The reviewer's verdicts
+
+The reviewer read the diffs from 0.6.0 to commit 6ec49662, and the changes to the testers' fault scripts. It agrees with the verdicts above, those on 9d3e18fa's planted bugs among them.
+It did not see the copy of the checker of quorums.
+
+### Weaker, and put back
+
+**Nobody else has checked these four repairs.** Each passed ten times under load, half of them on tmpfs. No bug was planted for them.
+
+| change | what was lost | now |
+|---|---|---|
+| `UnusualHost.OneSmallCommitSyncsNoReserve…` expected a sixth sync wherever the log had its block of extents | The engine's own output chose the count, so that sync would have passed on any file system. The test also made a call that tmpfs refuses | It asks the kernel whether this is ext4 with no journal. There the sixth is the price of [a fix](bugs/no-journal-loses-a-block-of-extents.md) |
+| `NoJournal.*` looked after the first commit, since an open no longer prepares the log | That the block comes before the commit | It looks just before the first flush too, and at the main file after the open |
+| asyncio's test of a crowd of idle tasks allowed 19 looks in 20 updates, and had no crowd | The limit was one look | The crowd and that limit are back. A false clock makes the look slow |
+| `OneHistory.AnEtcdThatHasNoQuorumOrGivesNoAnswerChangesNoHost` became two `Founding` tests. It had required a commit on one host, which was the bug | No test had commits go on while only a standby was given a working etcd | `Founding.AStandbyWhoseEtcdHasNoQuorum…` |
+
+### Weaker, with a cause
+
+| change | verdict |
+|---|---|
+| The simulator excuses `busy` at once from an undo that met damage (2429c3d6) | The rule was wrong, since the engine means to give that. The excuse needs that one message, and damage in that process or a failed call on a disk, both within the call. Release 0.6 excused any `busy` |
+| `DropInExit.FromASignalHandlerInsideMalloc…` and two `PlantedInASandbox` tests of a change of group were removed | They were new in 0.7, and went with fixes that caused worse bugs. Both bugs are open again, and each has a script |
+| The script `crash-without-attributes-refuses-the-log` uses a folder that the group may write | Its first case is fixed, and this one remains |
+| The script `commits-are-put-in-doubt-without-end` makes deferred commits by default | Likewise. The reviewer ran the old case, `HOW=short`, which passes and has a `Nodes` test |
+| The script `python-mapped-read-freezes-other-threads` was deleted | `python.disk` tests the fix. The script was not run again, and what remains without `RWF_NOWAIT` has none |
+
+### As strict, or stricter
+
+| change | verdict |
+|---|---|
+| 77 other scripts of known issues were deleted as fixed, with the files that only they used | The reviewer ran each once at aa7fe1d6, and eight second routes. All pass, two of them with the changes in the next row |
+| A tester's `notifier-waits-for-a-standbys-relay` awaits the copy by a local read, and `event-loops-never-fail-without-a-majority` starts a second relay | Only their set-up differs. Without that neither reaches a verdict |
+| The testers' scripts give `--lagging` to `init` | Nothing else differs, and a quorum's `init` is unchanged |
+| Three scripts check a fork before they signal its child | Their verdicts are the same |
+| The tests of a deleted log followed its second name, and `LogLink.*` was added | All that went with the name. The older tests are exactly as they were |
+| `OneHistory.APrimaryThatWasReplacedFoundsNoQuorum` expects the status 1 | It still requires the same primary, and now also that the host follows, and the problem's text |
+| `Protocol.ARemovalLeavesTheRecordReadableForAnOldPeer` became `OneHistory.ARemovalLeavesTheRecordAsEveryReleaseReadsIt` | It checks the stored format on a real etcd, and no longer needs an old peer to be seen |
+| Two `SmallDisk` tests read their rows after a close | They require the same rows, now from the files |
+| `fed-table-takes-no-erase-on-a-full-disk` was renamed, and fails for refused overwrites too | Stricter |
+| `import-locks-out-the-sources-writers` and `preload-misses-php` no longer pass by the guide's wording | Stricter |
+| The patches `reserve_left_out` and `staging_read_without_recheck` follow the code | Each plants the same mistake |
+| `Times`, `Place`, `Locks.AWriterPasses…`, `LoopDisk`, the archive's model and folder, and the simulator's files serve new cases | The old cases and assertions are the same |
+| `Standbys.MistakesAreRefusedWithTheirCauses` removes a relay's folder before it creates a stranger's database | None may be created beside one now. The refusals are the same |
+| `scripts/test` keeps the test of a very long kept log from ThreadSanitizer | Release 0.6 did not have that test |

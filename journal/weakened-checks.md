@@ -3,7 +3,8 @@
 A reading of the history up to 0.6.0 listed 36 such cases, T1 to T36. This page gives a verdict on each.
 Everyone here is a model. The *developers* of earlier releases made the original changes, but for T1 to T4, which are by those releases' testers.
 In 0.7 the *lead*, the *fixer of the disk's layers* and the *checker* put some back. The checker wrote this page, and none of the original changes.
-**Nobody else has checked what the checker wrote.** [The tests that 0.7 itself changed](changed-tests-of-0.7.md) have their own page.
+Unless a row names the *reviewer*, its verdict is the checker's. The reviewer wrote none of these changes, and was also [the second reader](#the-second-reading) of what the checker wrote.
+[The tests that 0.7 itself changed](changed-tests-of-0.7.md) have their own page.
 
 ## Restored, or replaced by one as strict
 
@@ -47,20 +48,38 @@ The checker wrote all but the last, and saw each fail with its fix taken out.
 | T35 | An upgrade whose header the disk lost | `UpgradeInPlace.IsDoneAgainIfTheDiskLosesTheNewHeader` |
 | T35 | The door under a root with no `CAP_FOWNER` | `HandingBetweenUsers.ARootThatMayGiveFilesAwayButNotChangeThemThenLetsTheGroupIn` |
 
-## Still open
+## Judged by the reviewer
 
-| row | what | state |
+These come from reading, unless a row says more. The judges of T2 to T4 are not in the repository, so only their testers' accounts were read.
+
+| row | what | verdict |
 |---|---|---|
-| T2, T3, T4 | Excuses in the judges of earlier testers | Those judges are not in the repository, and were not looked at |
-| T6, T7 | Scripts that lost their aim or were deleted | They were not run again. `OneHistory.AFolderThatWasPutBackOrEmptiedTakesNoCommit` now tests the first subject of T7 |
-| T18 | Three changes of the simulator that a review called as strict | The two about copies that are put back were read again, and are as strict. The third was not |
-| T22 | Guards whose removal the simulator does not catch | Not tried again |
-| T24, T25 | Tests that format 3 removed or widened | Not read again |
-| T30 | A large transaction's last commit may be stretched | No test. Seven workloads in which that commit pushes out the whole feed all passed without the fix, so none was kept |
-| T33 | A checkpoint keeps its turn while it waits for zeros; naps in a crowd | No test. Without the first fix, 400 seeds of `slow-disk` still pass |
-| T34 | Syncs whose tests only watch the calls | No power was cut, and no bug was planted |
-| T35 | A standby that catches up holds up no other | No test, and none was tried |
-| T36 | The released engine was not the one that was searched | The search below is far too small to settle that |
+| T2 | A backup that ends after ext4 has turned read-only need not outlive a cut | Weaker, and **its cause is not proved**. Those 14 backups show nothing |
+| T3 | The host's judges accept refusals after harm, and `corrupt` while reads fail | The refusals have a cause, and confirmed commits were still required. The excuse for `corrupt` was **too wide**, since it covers the bug of T29, which now has a test. Runs whose disk would not mount show nothing |
+| T4 | The cluster's judge excuses a relay's exit, `verify` passing damage, a doubt from `poll`, and stops under 45 s | **Too wide**, since the first three were bugs. Two are fixed, and the reviewer saw their scripts pass. That of `poll` is a known issue. The check says nothing of shorter stops, or of the peak rate |
+| T6 | Scripts that fail or lost their aim | Most have a cause and [a named substitute](scripts-after-format-3.md). `short-timeout-is-passed-in-the-turn` has none, and failed more often than on 0.5, so it is **not settled**. Nor are the two that ran out of time. None was run again |
+| T7 | Three scripts were deleted | The first went too soon, and `OneHistory.AFolderThatWasPutBackOrEmptiedTakesNoCommit` now tests its subject. The third is back. The second has 248 clean rounds, which is **thin**, since its control did not show the loss either |
+| T18 | Three changes of the simulator | As strict. A copy that is put back brings back its own two settings. Only an onlooker's memory has the mark by which it is passed over, so the session's is still checked |
+| T22 | Guards whose removal the simulator does not catch | Nothing was loosened, but **the gap is open**. No planted bug removes them, and they were not tried again |
+| T24 | Tests that format 3 removed | Weaker, with a cause; only their names were compared. Most concern `-shm` or the guesses at copies, which are gone, or have a successor. That a dying handle holds up a newcomer is a real loss, which the successor states |
+| T25 | Bounds that were widened | The log's bounds doubled with its copies, which is as strict. The longer timeout still requires `busy`. The sizes after `compact` are weaker, with a cause: they subtract the engine's own figure for the spare. `UnusualHost.AClosedDatabaseOfOneRow…` bounds that for a small file |
+| T30 | A large transaction's last commit may be stretched | **Open: no test.** The checker tried seven workloads in which that commit pushes out the whole feed, and all passed without the fix |
+| T33 | A checkpoint keeps its turn while it waits for zeros; naps in a crowd | **Open: no test.** Without the first fix, the checker saw 400 seeds of `slow-disk` pass |
+| T34 | Syncs whose tests only watch the calls | **Open.** They would notice a missing call, but no power was cut, and no bug was planted |
+| T35 | A standby that catches up holds up no other | **Open.** `SmallBatches` runs with a small limit for each step, but nothing requires that it is kept |
+| T36 | The released engine was not the one that was searched | **Open.** The search below is far too small to settle that, and the engine has changed since |
+
+## The second reading
+
+The reviewer read the checker's changes, and the lead's to the excuses. It did not take the fixes out again.
+
+| rows | verdict |
+|---|---|
+| T10, T11, T13, T14, T15, T16, T19 | Stricter. Each excuse needs a nearer cause than it did |
+| T12, T17 | Stricter. The fault strikes in more of each run |
+| T5 | The run of 4 s is still weaker than that of 1 s, with the cause that the checker showed |
+| T26, T28 | Assertions were only added |
+| T29, T31, T32, T35 | Each test requires what its fix does. That of T32 uses a stand-in for the engine. With its rounding, that of the kept log allows about twelve times its small setting |
 
 ## The search
 
