@@ -83,6 +83,18 @@ TEST_F(Founding, ALaterPrimaryTakesOverAQuorumThatHasConfirmedNothing) {
   expect_both_tables(c_, 1, "b, c");
 }
 
+TEST_F(Founding, ALaterPrimaryTakesItOverThoughOnlyItsPeerWasGivenEtcd) {
+  replace_a_by_b();
+  std::filesystem::remove_all(a_.home());  // so that it knows of nobody to ask
+  a_.relay_options = {"--etcd", etcd_.options().endpoints.front()};
+  a_.start();
+  a_.await_status(1, "this host is the only voter");
+  start(b_);
+  b_.await_status(1, "voters    b");
+  start(c_);
+  expect_both_tables(c_, 1, "b, c");
+}
+
 TEST_F(Founding, ALaterPrimaryLeavesAQuorumAloneThatHasShrunkToOneVoter) {
   stop_all();
   for (Site* host : {&a_, &b_}) start_with_etcd(*host);
