@@ -46,12 +46,12 @@ A reviewer, which is a model too and wrote none of them, judged [the later chang
 
 ## The reviewer's verdicts
 
-The reviewer read the diffs from 0.6.0 to commit 6ec49662, and the changes to the testers' fault scripts. It agrees with the verdicts above, those on 9d3e18fa's planted bugs among them.
+The reviewer read the diffs from 0.6.0 to commit 89955449, and the changes to the testers' fault scripts. It agrees with the verdicts above, those on 9d3e18fa's planted bugs among them.
 It did not see the copy of the checker of quorums.
 
 ### Weaker, and put back
 
-**Nobody else has checked these four repairs.** Each passed ten times under load, half of them on tmpfs. No bug was planted for them.
+**Nobody else has checked these five repairs.** Each passed at least ten times under load. No bug was planted for them.
 
 | change | what was lost | now |
 |---|---|---|
@@ -59,6 +59,7 @@ It did not see the copy of the checker of quorums.
 | `NoJournal.*` looked after the first commit, since an open no longer prepares the log | That the block comes before the commit | It looks just before the first flush too, and at the main file after the open |
 | asyncio's test of a crowd of idle tasks allowed 19 looks in 20 updates, and had no crowd | The limit was one look | The crowd and that limit are back. A false clock makes the look slow |
 | `OneHistory.AnEtcdThatHasNoQuorumOrGivesNoAnswerChangesNoHost` became two `Founding` tests. It had required a commit on one host, which was the bug | No test had commits go on while only a standby was given a working etcd | `Founding.AStandbyWhoseEtcdHasNoQuorum…` |
+| `Founding.ALaterPrimaryTakesOverAQuorum…` makes the record directly, and gives that primary etcd | A takeover from a live founder, by a primary that only joins it | The old form still passes, and is back as `Founding.ALaterPrimaryTakesItOver…` |
 
 ### Weaker, with a cause
 
@@ -68,6 +69,8 @@ It did not see the copy of the checker of quorums.
 | `DropInExit.FromASignalHandlerInsideMalloc…` and two `PlantedInASandbox` tests of a change of group were removed | They were new in 0.7, and went with fixes that caused worse bugs. Both bugs are open again, and each has a script |
 | The script `crash-without-attributes-refuses-the-log` uses a folder that the group may write | Its first case is fixed, and this one remains |
 | The script `commits-are-put-in-doubt-without-end` makes deferred commits by default | Likewise. The reviewer ran the old case, `HOW=short`, which passes and has a `Nodes` test |
+| The script `paused-first-opener-stops-all-opens` starts beside an empty log | Likewise. `Opening.AStoppedFirstOpenerOfAClosedFile…` stands for the old case, which the reviewer did not run |
+| The script `etcd-that-refuses-stops-a-live-database` was deleted, **though it still fails** | It requires commits with no quorum while the relay is given etcd, which [could lose them](bugs/founding-among-lagging-standbys.md). So that stop is now meant. The reviewer ran it: the status names etcd's refusal, and commits resume without `--etcd`. `Founding` tests that with an etcd that is away, not one that refuses |
 | The script `python-mapped-read-freezes-other-threads` was deleted | `python.disk` tests the fix. The script was not run again, and what remains without `RWF_NOWAIT` has none |
 
 ### As strict, or stricter
@@ -75,6 +78,9 @@ It did not see the copy of the checker of quorums.
 | change | verdict |
 |---|---|
 | 77 other scripts of known issues were deleted as fixed, with the files that only they used | The reviewer ran each once at aa7fe1d6, and eight second routes. All pass, two of them with the changes in the next row |
+| Eleven more scripts, all of clusters, were deleted as fixed | The reviewer ran each once at 6e840c48, and all pass |
+| The reviewer deleted `restored-old-backup-is-not-yet-the-latest` with [its own fix](bugs/copy-passed-for-the-latest-by-its-base.md) | It passes unchanged, and has a test. Nobody else has checked that |
+| The simulator follows a session that is built aside | It makes the same check of lost commits when that session begins. The new lock of a paused opener excuses nothing |
 | A tester's `notifier-waits-for-a-standbys-relay` awaits the copy by a local read, and `event-loops-never-fail-without-a-majority` starts a second relay | Only their set-up differs. Without that neither reaches a verdict |
 | The testers' scripts give `--lagging` to `init` | Nothing else differs, and a quorum's `init` is unchanged |
 | Three scripts check a fork before they signal its child | Their verdicts are the same |
@@ -84,7 +90,7 @@ It did not see the copy of the checker of quorums.
 | Two `SmallDisk` tests read their rows after a close | They require the same rows, now from the files |
 | `fed-table-takes-no-erase-on-a-full-disk` was renamed, and fails for refused overwrites too | Stricter |
 | `import-locks-out-the-sources-writers` and `preload-misses-php` no longer pass by the guide's wording | Stricter |
-| The patches `reserve_left_out` and `staging_read_without_recheck` follow the code | Each plants the same mistake |
+| The patches `reserve_left_out`, `joiner_holds_ended_session` and `staging_read_without_recheck` follow the code | Each plants the same mistake |
 | `Times`, `Place`, `Locks.AWriterPasses…`, `LoopDisk`, the archive's model and folder, and the simulator's files serve new cases | The old cases and assertions are the same |
 | `Standbys.MistakesAreRefusedWithTheirCauses` removes a relay's folder before it creates a stranger's database | None may be created beside one now. The refusals are the same |
 | `scripts/test` keeps the test of a very long kept log from ThreadSanitizer | Release 0.6 did not have that test |
