@@ -23,4 +23,4 @@ If the file is durably closed and has no side files, the opener starts the sessi
 ## What is left, and the cost
 
 An opener still holds others up if it is paused as it creates or recovers a database, clears away side files, or overtakes another. While one stays paused with the turn, each open that finds no user waits 250 ms.
-If it is paused in step 2, each first opener also compares the main file with the disk.
+If it is paused in step 2, each first opener also compares the main file with the disk. A tester saw that take 3.9 s for 1.5 GB, with a timeout of 0.5 s, so it now gives `busy` at its timeout.

@@ -65,13 +65,14 @@ bool Session::try_sync_aside(const Deadline& limit) {
 }
 
 // For a first opener. Once its own sync has returned, a rival's that is still running is about to.
-void Session::answer_for_rivals_sync() const {
+void Session::answer_for_rivals_sync(const Deadline& limit) const {
   if (!membership_.rival_is_syncing()) return;
   store_whole_file(files_.main());
   for (const Deadline patience(starting_patience); membership_.rival_is_syncing();) {
     if (patience.passed()) {
       reached("open.doubts_rivals_sync");
-      return store_after_failed_sync(files_.main());
+      return store_after_failed_sync(
+          files_.main(), [&] { limit.check(files_.path(), "a first opener that is paused in its sync"); });
     }
     platform::sleep_for(patience.nap(sync_nap));
   }
