@@ -107,6 +107,7 @@ TEST_F(DropInExit, FromInsideACallLeavesTheLogToTheNextOpener) {
   EXPECT_EQ(stored("key"), "value");
 }
 
+#ifndef __SANITIZE_THREAD__  // which reports every free in a handler, the test program's own too
 TEST_F(DropInExit, FromASignalHandlerLeavesEveryRowInTheDataFile) {
   run_program([] {
     signal(SIGTERM, [](int /*signal*/) { std::exit(0); });
@@ -114,6 +115,7 @@ TEST_F(DropInExit, FromASignalHandlerLeavesEveryRowInTheDataFile) {
   });
   EXPECT_FALSE(has_log());
 }
+#endif
 
 #if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)  // which wrap fork
 TEST_F(DropInExit, BesideAForkEndsTheProgramAndClosesTheFiles) {
