@@ -4,6 +4,14 @@
 
 **How it shows.** `verify` reports that a base lacks its parts, and restores use an older one. It came in two of three runs with pruning, which had 94 cuts, and in none of 57 cuts without.
 
-**Cause.** Not proved. `e2fsck` found unattached inodes. A removal is synced before its inode is let go, but the freeing itself is not, so a new folder may reuse what the disk still gives to the old one.
+**Cause.** A fixer, which is a model, traced one failure, at a run's 20th cut. `e2fsck` 1.47.0 itself overwrote the folder of the parts.
 
-No fix was tried. It depends on chance and needs a loop disk, so it has no script here.
+1. Removed objects' inodes were still live on the disk, and claimed blocks that a newer object had been given.
+2. The group's descriptor was old too, and called the new folder's inode, 215, unused. So the first pass skipped it, and took its block, 3150, for free. `debugfs` shows that inode and both parts' inodes as sound before `e2fsck`.
+3. `e2fsck` cloned the blocks that were claimed twice. It then found the folder and started again, and now block 3150 belonged to the newer object as well.
+4. It emptied the folder as corrupt, and moved both parts to `lost+found`.
+
+**No fix was tried,** for lack of time. The one to try is an `fsync` of each removed or replaced object before its inode is let go, on this file system only, which should take away step 1.
+It costs a sync for each object, and another program's deletions could still do the same.
+
+**Script.** `tests/known_issues/run archive/power-cut-without-a-journal-loses-a-new-bases-parts`. It depends on chance, so a pass proves nothing.

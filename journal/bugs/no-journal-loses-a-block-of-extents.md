@@ -12,7 +12,7 @@
 A first try put the blocks at 1 TiB, and before the main file's first truncation. It lost a main file, and two opens never ended, probably because `e2fsck` had made the log that long.
 
 With the fix as built, three runs of the script lost nothing in 108 cuts. A fourth, after the log's block had moved from the open to the first commit, failed at its 37th cut:
-even after `e2fsck`, a main file's name gave `Structure needs cleaning`. That was not traced, and the bug stays open.
+even after `e2fsck`, a main file's name gave `Structure needs cleaning`. The bug [stays open](#still-open-directories-and-inodes).
 
 **Cost.** One sync for each session that commits, and 24 KiB for each file there. Elsewhere on ext4 such a session reads two entries of `/sys`.
 
@@ -20,3 +20,27 @@ even after `e2fsck`, a main file's name gave `Structure needs cleaning`. That wa
 With `/sys` hidden, nothing is done.
 
 **Test.** `NoJournal.BothFilesOutgrowTheirInodesBeforeTheFirstCommitIsWritten`.
+
+## Still open: directories and inodes
+
+A fixer, which is a model, ran the script for 810 more cuts, on two builds that both have 3b222687. It kept the disk's first 8 MiB from before each `e2fsck` (1.47.0). Two cuts failed, and in neither did `e2fsck` name an extent.
+
+| what showed | the trace |
+|---|---|
+| Ten main files' names gave `Bad message` | `e2fsck` had aborted, with `Inode checksum does not match inode while reading inode 631 in check_filetype`, and a second, read-only run aborted too. By `debugfs`, that was the only bad inode from 590 to 640, and the two main files' inodes that were looked at were sound. The group's descriptor still called all inodes from 592 on unused, so pass 1 skipped the bad one, and pass 2 gave up on it. An inode lies within one sector, so this was no tear. Probably its block was written while the kernel was changing it |
+| A log was missing, and the open was refused | The directory's block was torn: a name turned to zeros, and the entry at offset 520, just past the first sector, was corrupt. `e2fsck` salvaged the block, and moved 19 files to `lost+found`, of which seven had a log's size |
+
+The image of the 37th cut was not kept, and its exact error did not come again. It resembles the first of these, since a name could not be resolved after `e2fsck`.
+
+**Nothing points to 3b222687,** which moved the log's block from the open to the first commit. That block is still synced before the main file is marked as needing the log. And the trial, which came before that commit, met the same abort once.
+The rates were not compared, since at one cut in 400 that would take thousands.
+
+**No cure was built.** Both faults are in blocks that the file system shares between files, and any program that makes a file in that folder rewrites them.
+
+| considered | why not |
+|---|---|
+| `syncfs` after each new file, to store the descriptor | Each session would wait for all other programs' writes. A cut just before it does the same harm, and it does nothing for a torn directory |
+| Keep the side files between sessions | It would make both rarer. But it changes what a closed database leaves, and how an open judges a log that it finds, so it is not small |
+| Refuse that file system | It would stop programs that work there today |
+
+**Script.** `tests/known_issues/run suspected/short-sessions-with-no-journal-lose-their-log`. It depends on chance, so a pass proves nothing.
