@@ -46,7 +46,7 @@ A reviewer, which is a model too and wrote none of them, judged [the later chang
 
 ## The reviewer's verdicts
 
-The reviewer read the diffs from 0.6.0 to commit 89955449, and the changes to the testers' fault scripts. It agrees with the verdicts above, those on 9d3e18fa's planted bugs among them.
+The reviewer read the diffs from 0.6.0 to commit 17f026a1, and the changes to the testers' fault scripts. It agrees with the verdicts above, those on 9d3e18fa's planted bugs among them.
 It did not see the copy of the checker of quorums.
 
 ### Weaker, and put back
@@ -67,9 +67,10 @@ It did not see the copy of the checker of quorums.
 |---|---|
 | The simulator excuses `busy` at once from an undo that met damage (2429c3d6) | The rule was wrong, since the engine means to give that. The excuse needs that one message, and damage in that process or a failed call on a disk, both within the call. Release 0.6 excused any `busy` |
 | `DropInExit.FromASignalHandlerInsideMalloc…` and two `PlantedInASandbox` tests of a change of group were removed | They were new in 0.7, and went with fixes that caused worse bugs. Both bugs are open again, and each has a script |
+| `DropInExit.FromASignalHandlerLeavesEveryRow…` is left out under ThreadSanitizer | That reports any free in a signal handler, which an exit from one cannot avoid. The test is new in 0.7, and runs in the other builds. Read only |
 | The script `crash-without-attributes-refuses-the-log` uses a folder that the group may write | Its first case is fixed, and this one remains |
 | The script `commits-are-put-in-doubt-without-end` makes deferred commits by default | Likewise. The reviewer ran the old case, `HOW=short`, which passes and has a `Nodes` test |
-| The script `paused-first-opener-stops-all-opens` starts beside an empty log | Likewise. `Opening.AStoppedFirstOpenerOfAClosedFile…` stands for the old case, which the reviewer did not run |
+| The script `paused-first-opener-stops-all-opens` starts beside an empty log | Likewise. `Opening.AStoppedFirstOpenerOfAClosedFile…` tests the old case, and the reviewer saw the old script pass |
 | The script `etcd-that-refuses-stops-a-live-database` was deleted, **though it still fails** | It requires commits with no quorum while the relay is given etcd, which [could lose them](bugs/founding-among-lagging-standbys.md). So that stop is now meant. The reviewer ran it: the status names etcd's refusal, and commits resume without `--etcd`. `Founding` tests that with an etcd that is away, not one that refuses |
 | The script `python-mapped-read-freezes-other-threads` was deleted | `python.disk` tests the fix. The script was not run again, and what remains without `RWF_NOWAIT` has none |
 
