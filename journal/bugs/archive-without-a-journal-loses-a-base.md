@@ -11,7 +11,14 @@
 3. `e2fsck` cloned the blocks that were claimed twice. It then found the folder and started again, and now block 3150 belonged to the newer object as well.
 4. It emptied the folder as corrupt, and moved both parts to `lost+found`.
 
-**No fix was tried,** for lack of time. The one to try is an `fsync` of each removed or replaced object before its inode is let go, on this file system only, which should take away step 1.
-It costs a sync for each object, and another program's deletions could still do the same.
+**A trial worked.** By `LD_PRELOAD`, each `close` of a file or folder with no links on that disk first reopened it and called `fsync`, to take away step 1.
+
+| | cuts | that damaged the archive |
+|---|--:|--:|
+| as built, in four runs | 79 | 4 |
+| with those syncs, in six runs | 480 | 0 |
+
+**It is not built yet,** since there was no time left to write its test and run the archive's suites. It belongs in `remove_from` in cluster/archive/folder.cpp, before the held inodes are let go,
+and in `PendingFile::publish`, for the file that is replaced. Both should do it only on this file system. It costs a sync for each object, and another program's deletions could still do the same harm.
 
 **Script.** `tests/known_issues/run archive/power-cut-without-a-journal-loses-a-new-bases-parts`. It depends on chance, so a pass proves nothing.
