@@ -34,7 +34,7 @@ The door is also why `shutil.copytree` reports an error for a crashed database's
 
 ## A paused first opener of a closed file
 
-`admitted/paused-first-opener-stops-all-opens`. It is [cured](paused-first-opener-of-a-closed-file.md) unless the file has side files. To remove those may mean rewriting the marks, which cannot be called back.
+`admitted/paused-first-opener-stops-all-opens`. [A cure was built](paused-first-opener-of-a-closed-file.md), and is not finished.
 
 ## A filter that kills for a child
 

@@ -138,10 +138,6 @@ bool Handover::try_accept(std::optional<File> memory, const IsVouchedFor& is_vou
   if (!header || !is_vouched_for(*header)) return false;
   reached("open.accepts_memory");
   memory_ = std::move(memory);
-  return try_be_newcomer();
-}
-
-bool Handover::try_be_newcomer() const {
   show_address();  // first, so that a first opener can reach every memory that it must end
   return try_take_byte(main_, newcomer_bytes, *memory_);
 }

@@ -34,8 +34,7 @@ class Handover {
   void offer_memory();  // for a first opener, before it vouches
   // For a joiner. False if nobody has handed over a session's memory yet. It waits for `patience` at most.
   bool try_fetch(platform::Nanos patience, const IsVouchedFor& is_vouched_for);
-  bool try_be_newcomer() const;  // with the memory that it has
-  void become_member();          // once the joiner is attached
+  void become_member();  // once the joiner is attached
   // Any but this handle that shows where it keeps a memory.
   std::optional<platform::Holder> find_holder(
       const std::function<bool(const platform::Holder&)>& is_wanted) const;

@@ -125,15 +125,10 @@ File create_log(const File& main, const FileHeader& header, uint32_t& suffix) {
       give_back_zeros(found);
   });
   for (;; ++suffix) {
-    if (std::optional<File> log = try_create_log(main, suffix)) return std::move(*log);
+    std::optional<File> log = File::create_like(log_path(main.path(), suffix), main);
+    if (log && try_hold_log(*log, main) && !is_held_for_another_main(*log, main) && log->has_its_name())
+      return std::move(*log);
   }
-}
-
-std::optional<File> try_create_log(const File& main, uint32_t suffix) {
-  std::optional<File> log = File::create_like(log_path(main.path(), suffix), main);
-  if (log && try_hold_log(*log, main) && !is_held_for_another_main(*log, main) && log->has_its_name())
-    return log;
-  return std::nullopt;
 }
 
 void remove_blank_logs(const File& main, uint32_t own_suffix) {

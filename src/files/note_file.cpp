@@ -60,11 +60,6 @@ uint64_t identity_of(const File& file) {
   return checksum(bytes_of(file.provenance().birthmark), file.status().identity.digest());
 }
 
-void write_note(const File& file, const Witness& witness) {
-  const Note note{witness, Note::signature, file.provenance().born, is_on_overlay(file)};
-  file.write(0, bytes_of(note));
-}
-
 }  // namespace
 
 uint64_t log_run(uint64_t database_id, LogPosition floor, HistoryTag tag) {
@@ -113,16 +108,11 @@ void NoteFile::start(const File& main, const File& log, const std::optional<File
     if (!file_ && found) platform::remove_file(name);
     if (!file_) file_ = File::open(name, Access::create_flagged, &main);
     if (!file_ || !is_a_note(*file_) || file_->status().links != 1) return file_.reset();
-    write_note(*file_, witness);
+    const Note note{witness, Note::signature, file_->provenance().born, is_on_overlay(*file_)};
+    file_->write(0, bytes_of(note));
   });
   if (!is_ready) file_.reset();
   if (!file_) reached("note.goes_without");
-}
-
-bool NoteFile::try_create(const File& main) {
-  file_ = File::open(note_path(main.path()), Access::create_new_flagged, &main);
-  if (file_) write_note(*file_, {});
-  return file_.has_value();
 }
 
 void NoteFile::join(const File& main, uint64_t identity) {

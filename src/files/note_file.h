@@ -28,7 +28,6 @@ class NoteFile {
   // For a first opener. It keeps a note that is about the log which `header` needs, and replaces any other.
   // Errc::incompatible if some other file has the name.
   void start(const platform::File& main, const platform::File& log, const std::optional<FileHeader>& header);
-  bool try_create(const platform::File& main);  // for a closed file. False if anything has its name
   void join(const platform::File& main, uint64_t identity);  // which is the first opener's
   void close() { file_.reset(); }
 

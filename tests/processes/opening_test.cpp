@@ -1,5 +1,4 @@
 // A process is stopped or killed while it creates, recovers or closes the database.
-#include "base/fail.h"
 #include "platform/instrumented/hooks.h"
 #include "processes/bank.h"
 #include "wharf/operations.h"
@@ -54,44 +53,6 @@ TEST_F(Opening, OthersGetBusyWhileARecoveringOpenerIsStoppedAndTakeOverWhenItDie
   EXPECT_TRUE(commits_more(2));
   dismiss(2);
   expect_exact_books(open());
-}
-
-TEST_F(Opening, AStoppedFirstOpenerOfAClosedFileHoldsUpNobodyAndWakesHarmlessly) {
-  enum class Meanwhile { stays, closes, dies };
-  open().table("visited");
-  int visits = 0;
-  for (const char* step : {"open.first", "open.synced_aside", "open.builds_aside", "open.offers_aside",
-                           "open.joining", "open.vouched", "open.present", "open.started_aside"}) {
-    for (const Meanwhile other : {Meanwhile::stays, Meanwhile::closes, Meanwhile::dies}) {
-      SCOPED_TRACE(concat(step, " ", static_cast<int>(other)));
-      const std::string name = concat("table ", ++visits);
-      Child opener([&] {
-        bool sprung = false;
-        instrumented::on_step([&](std::string_view reached) {
-          if (reached == step && !std::exchange(sprung, true)) raise(SIGSTOP);
-        });
-        Database database = open();
-        EXPECT_TRUE(database.snapshot().find_table(name));
-        database.table(name + " too");
-      });
-      ASSERT_TRUE(opener.stops());
-      Child worker([&] {
-        Database database = open();
-        database.table(name);
-        if (other != Meanwhile::closes) raise(SIGSTOP);
-      });
-      ASSERT_TRUE(other == Meanwhile::closes ? worker.succeeds() : worker.stops());
-      if (other == Meanwhile::dies) worker.kill();
-      opener.resume();
-      ASSERT_TRUE(opener.succeeds());
-      if (other == Meanwhile::stays) {
-        worker.resume();
-        ASSERT_TRUE(worker.succeeds());
-      }
-      EXPECT_TRUE(open().snapshot().find_table(name + " too"));
-      EXPECT_EQ(std::ranges::distance(std::filesystem::directory_iterator(dir_.path())), 1);
-    }
-  }
 }
 
 TEST_F(Opening, AStoppedLastCloserHoldsUpNobodyAndWakesHarmlessly) {

@@ -110,9 +110,7 @@ class World {
   std::vector<const Record*> deferred_commits;  // whose tickets any client may ask about
   std::map<Position, Nanos> ticket_times;       // when the first call that gave each began
   bool has_ordered_a_commit = false;
-  Nanos recovered_at = 1;                      // when the latest recovery began
-  const StoredFile* offered_memory = nullptr;  // of a session that was built aside, and has not begun
-  std::optional<int> builds_aside;             // the process that is doing so
+  Nanos recovered_at = 1;  // when the latest recovery began
   Injector injector;
   LogRot log_rot{*this};
   Process& director;  // starts the clients' processes; no fault touches it

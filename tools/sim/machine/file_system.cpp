@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "attach/membership.h"
 #include "base/fail.h"
 #include "platform/door.h"
 
@@ -42,9 +41,7 @@ int FileSystem::open(const std::string& path, Access access, Process& owner) {
     if (access < Access::create) return -1;
     inode = &create(path, false);
     inode->linked = true;
-    inode->flagged = access >= Access::create_flagged;
-  } else if (access == Access::create_new_flagged) {
-    return -1;
+    inode->flagged = access == Access::create_flagged;
   }
   return describe(*inode, owner, access != Access::read);
 }
@@ -91,7 +88,7 @@ std::optional<platform::ByteRange> FileSystem::blocker(int descriptor, uint64_t 
 bool FileSystem::locks_exclusively(const Process& owner, std::string_view suffix) {
   return std::ranges::any_of(locks_, [&](const Lock& lock) {
     return lock.kind == LockKind::exclusive && lock.begin < platform::Door::proof_bytes.offset &&
-           lock.begin != Membership::starting_bytes.offset && description(lock.descriptor).owner == &owner &&
+           description(lock.descriptor).owner == &owner &&
            description(lock.descriptor).inode->file.name().ends_with(suffix);
   });
 }

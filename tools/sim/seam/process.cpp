@@ -62,35 +62,21 @@ void copy_part(World& world, char* to, const char* from, size_t size) {
   zero_lost_pages(world, to, from, size);
 }
 
-// A session that was built aside begins only when the first handle is attached to it.
-void follow_opening(World& world, std::string_view step) {
-  if (!step.starts_with("open.")) return;
-  const auto memory = [&] { return world.memory_of(world.scheduler.process()); };
-  if (step == "open.builds_aside") world.builds_aside = world.scheduler.process().id;
-  if (world.builds_aside == world.scheduler.process().id) {
-    if (step != "open.offers_aside" && step != "open.is_overtaken") return;
-    world.builds_aside.reset();
-  }
-  if (step == "open.offers_aside") world.offered_memory = memory();
-  const bool starts_aside =
-      step == "open.attached" && memory() != nullptr && memory() == world.offered_memory;
-  if (starts_aside || step == recovery_step) {
-    if (memory() == world.offered_memory) world.offered_memory = nullptr;
-    world.history.begin_epoch();
-    world.recovered_at = world.now();
-  }
-  if ((starts_aside || step == "open.recovered") && memory() != nullptr &&
-      !world.history.note_recovered_end(sim::head_of_log(*memory())))
-    world.violate("a recovery brought back a commit that an onlooker had called lost");
-}
-
 }  // namespace
 
 void reached(const char* step) {
   World& world = World::current();
   world.trace("  ", step);
   // A process that is attached already is opening the standby.
-  if (!world.scheduler.process().attached) follow_opening(world, step);
+  if (step == recovery_step && !world.scheduler.process().attached) {
+    world.history.begin_epoch();
+    world.recovered_at = world.now();
+  }
+  if (std::string_view(step) == "open.recovered" && !world.scheduler.process().attached) {
+    const sim::StoredFile* const memory = world.memory_of(world.scheduler.process());
+    if (memory != nullptr && !world.history.note_recovered_end(sim::head_of_log(*memory)))
+      world.violate("a recovery brought back a commit that an onlooker had called lost");
+  }
   if (step == flush_step) check_log_cap(world);
   if (std::string_view(step) == "commit.after_order") world.has_ordered_a_commit = true;
   world.progress.at_step(step);
