@@ -454,7 +454,9 @@ test_misreads() {
     'Name,Ship list\nDate,2026\nname,port\nAurora,Kiel'; do
     exits 2 'line 3: ' wharf load db -t t --key name < <(printf '%b\n' "$input")
   done
-  exits 2 'line 3: the header appears again' wharf load db -t t --key id < <(printf 'id,v\na,1\n\x1aid,v\nb,2\n\x1a')
+  exits 2 'line 3: it starts with Ctrl-Z' wharf load db -t t --key id < <(printf 'id,v\na,1\n\x1aid,v\nb,2\n\x1a')
+  exits 2 'line 3: it starts with Ctrl-Z' wharf load db -t t --key id < <(printf 'id,v\na,1\n\x1aa,2\n')
+  exits 2 'line 2: this is a rule' wharf load db -t t --key id < <(printf '|id|v|\n|--|:-:|\n|7 |a|\n')
   for input in 'id,name\n1,Aurora\ntitle,id\nBorealis,2' 'id,name,port\na,Aurora,Kiel\nship,port,name\nb,Oslo,Borealis'; do
     exits 2 'line 3: the header appears again' wharf load db -t t --key id < <(printf '%b\n' "$input")
   done

@@ -67,8 +67,12 @@ Fields read_row(Lines& lines, Splitter row) {
     lines.read_rest();
     if (!is_utf8(lines.text())) reject("it is not UTF-8; name its encoding, as in --encoding windows-1252");
     std::string_view text = lines.text();
+    if (!row.is_in_quotes() && text.starts_with(dos_end_of_file)) {
+      text.remove_prefix(1);
+      if (!text.empty())
+        reject("it starts with Ctrl-Z, which ends a DOS file; load each file by itself, or quote the field");
+    }
     // Files that were joined have one each.
-    if (!row.is_in_quotes() && text.starts_with(dos_end_of_file)) text.remove_prefix(1);
     if (!row.is_in_quotes() && text.starts_with(byte_order_mark)) text.remove_prefix(byte_order_mark.size());
     if (lines.ending().empty() && text.ends_with(dos_end_of_file)) text.remove_suffix(1);
     if (!row.take(text))
@@ -233,7 +237,8 @@ bool shows_header_was_title(std::string_view line, const Header& header, const R
 
 // Markdown and some programs' printed tables have one below the header.
 bool is_rule(std::string_view line, char delimiter) {
-  return line.find("---") != std::string_view::npos &&
+  const auto has = [&](std::string_view part) { return line.find(part) != std::string_view::npos; };
+  return (has("---") || has(":-") || has("-:") || line.starts_with("|-")) &&
          line.find_first_not_of(std::string("-+: ") + delimiter) == std::string_view::npos;
 }
 
