@@ -181,6 +181,7 @@ then, so go by [the manual](../README.md#documents) for how Wharf works today. [
 | [quick-builds](quick-builds.md) | Shortening the build |
 | [measuring](measuring.md) | Measuring many faults in little time |
 | [baseline](baseline.md) | The first commit that ran the main job |
+| [costs-of-0.7](costs-of-0.7.md) | What the fixes of 0.7 cost |
 | [performance-history](performance-history.md) | The figures of earlier commits |
 
 ## Checks, and what they found

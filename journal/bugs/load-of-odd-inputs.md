@@ -8,4 +8,4 @@ Testers, which are models, found these. `load` refused pandas' unnamed index, a 
 
 **Test.** `command.odd_inputs` and `command.misreads`. They fail without the fix.
 
-**Cost.** None. A later tester joined two files that ended in Ctrl-Z, which hid the second header. That byte is now dropped at a row's start too.
+**Cost.** None. A later tester joined two files that ended in Ctrl-Z, which hid the second header. Dropping that byte at a row's start changed keys that begin with it, as a third tester found. So such a row is now refused, unless its first field is quoted (`command.misreads`).

@@ -4,7 +4,7 @@ A tester, which is a model, found it (`admitted/paused-first-opener-stops-all-op
 
 ## What was built
 
-If the file is durably closed and has no side files, the opener starts the session *aside*, without that lock. It is about 150 lines of the engine, on the branch `start-aside`.
+If the file is durably closed and has no side files, the opener starts the session *aside*, without that lock. It is about 150 lines of the engine, in commits 89955449 and 6ac81ce5.
 
 | | the opener | because |
 |---|---|---|
@@ -26,10 +26,17 @@ If a step fails, it lets go of what it has made, and opens as before.
 
 ## Why it is not in the engine
 
-- `Onlooker.WaitsForNoPausedFlusherOrFirstOpener` fails. It stops its child at `open.recovering`, which this path does not reach, and a test of backups does the same.
-- Only the suites `processes`, `pager` and `platform` and a fifth of `operations` were run. Every seed changes, and the other planted bugs were not hunted again.
+It was put in (commit 89955449), and taken out again. A tester, which is a model, found these:
+
+| seen | cause | cure |
+|---|---|---|
+| A confirmed row was unreadable after a remount, 3 times of 3 | The disk failed to store a fresh copy, and the opener was paused after its sync had taken that error. It woke past its timeout and gave up, which dropped the second byte. Its overtaker took that for a success | Keep the byte past the timeout, until this opener or another has made the failure good. With that, the script passed once |
+| Beside an opener that was paused in its sync, each open of 1.5 GB took 3.9 s, with a timeout of 0.5 s | Each compares the whole file with the disk | It can only give `busy` at its timeout (commit 6ac81ce5) |
+| An overtaken opener that was paused again deleted a later session's note | It removes that by name, as a closer does | None was tried |
+
+- The planted bug `upgraded_header_passes_for_durable` survived 1,000 seeds. Forty others of opening and closing were caught.
 - A planted bug that leaves out step 4 survived 1,500 seeds. The last check of the log's name may make that step needless, or the search may be too weak there.
-- No seed was aimed at a restore or a salvage that overtakes such an opener, and no tester has tried it.
+- No seed was aimed at a restore or a salvage that overtakes such an opener.
 
 ## What it would leave, and cost
 

@@ -34,7 +34,8 @@ TEST(CatalogueDamage, ToTheNamesOfAKilledLargeTransactionSparesOtherTables) {
   put_rows(Database::open(dir.file(), options), "sound", rows);
   Database reader = Database::open(dir.file(), {.read_only = true});
   stop_child_at("txn.published", [&] {
-    put_rows(Database::open(dir.file(), options), "a name that ends in <new table>", numbered_rows(4000, 100));
+    put_rows(Database::open(dir.file(), options), "a name that ends in <new table>",
+             numbered_rows(4000, 100));
   }).reset();
   reader.close();
   with_each_damaged(dir, "<new table>", [&](Database& database) {
