@@ -19,3 +19,6 @@ or by an older release, or put back with no kept log, take over only with a comm
 
 **Left.** These were found by reading, and have no script. A copy with no such note, which has more commits than the live database and keeps no log, still seems to follow it across a gap.
 As the guide says, any copy takes over if it commits, and archives that, after the other's archiver last ran.
+
+**Still open.** A tester, which is a model, showed that a plain copy with no note and no kept log passes for the latest if it has had more commits than the live database
+(`archive/plain-copy-with-more-commits-passes-for-the-latest`). No cure for that has been tried.
