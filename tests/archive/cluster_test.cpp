@@ -50,7 +50,10 @@ TEST_F(ClusterArchive, HasTheGapThatANewStandbyLeftFilledByAHostThatKeptThoseCom
   b_.await_log("took a base");
   primarys.signal(SIGCONT);
   states.push_back(write(5));
-  await("the gap to be filled", [&] { return primarys.log().find("filled a gap") != std::string::npos; });
+  // An archiver that was paused inside a round stores those commits without calling them a gap.
+  await("the gap to be filled", [&] {
+    return run({WHARF_COMMAND, "archive", "verify", place_}).status == 0;
+  });
   await_archived();
   for (const State& state : states) expect_restores(state);
   expect_restores("latest", states.back());
