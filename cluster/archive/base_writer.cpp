@@ -42,11 +42,14 @@ Base write_base(Store& store, const replica::Tap::Copy& copy, uint64_t serial, R
   const ScopeExit remove_parts([&]() noexcept {
     if (may_have_manifest) return;
     unrecorded("pruning removes them", [&] {
-      std::vector<std::string> names;
+      std::vector<std::string> names{LineageName::of(base.name).text()};
       for (PartName each{part.base, 0}; each.index <= part.index; ++each.index) names.push_back(each.text());
       store.remove(names);
     });
   });
+  std::string lineage;
+  for (const Point end : copy.pages->epoch_ends()) lineage += pack(end);
+  put_object(store, LineageName::of(base.name).text(), lineage);
   Pipeline<uint64_t> writes(parts_at_once, [&](uint64_t bytes) { base.bytes += bytes; });
   std::string pages;
   const auto write_parts_before = [&](uint64_t index) {

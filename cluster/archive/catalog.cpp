@@ -29,6 +29,7 @@ Catalog::Catalog(Store& store) : store_(store) {
   list<OwnHeadName>([&](const OwnHeadName& /*name*/, const Listed& listed) { add_head(listed.name); });
   list<BaseName>([&](const BaseName& name, const Listed& /*listed*/) { bases_.push_back({name}); });
   list<PartName>([&](const PartName& name, const Listed& listed) { parts_[name.base].push_back(listed); });
+  list<LineageName>([&](const LineageName& name, const Listed& listed) { lineages_[name.base] = listed; });
   list<LogName>([&](const LogName& name, const Listed& listed) {
     if (name.parent.number < name.last.number) logs_.push_back({name, listed.bytes});
   });

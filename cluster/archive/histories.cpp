@@ -18,6 +18,7 @@ struct Stretch {
   Point first;
   uint64_t first_serial;
   Source source{};
+  std::optional<Lineage> lineage{};  // of its newest base, once that has been read
 };
 
 Source source_of(Store& store, const Path& path, std::span<const DatabaseName> databases) {
@@ -43,23 +44,37 @@ Stretch stretch_to(Catalog& catalog, const End& end) {
   return stretch;
 }
 
+// Whether a commit from before the stretch led to it. A higher number does not show that: a copy may have had more commits.
+bool descends_from(Store& store, Stretch& stretch, Point commit, Evidence needed) {
+  const auto read = [&] {
+    stretch.lineage = stretch.path.bases.empty() ? Lineage() : read_lineage(store, stretch.path.bases.back()->name);
+  };
+  if (!stretch.lineage) caught(read, Errc::corrupt);
+  return stretch.lineage && stretch.lineage->has(commit).value_or(needed == Evidence::likelihood);
+}
+
 // A history that went another way counts from its first own commit. Until then it may be a copy that is only looked at.
-bool parted_after_the_end_of(Catalog& catalog, const Stretch& later, const Stretch& earlier) {
+bool parted_after_the_end_of(Catalog& catalog, Stretch& later, const Stretch& earlier, Evidence needed) {
   const auto is_shared = [&](CommitId commit) { return catalog.is_on(earlier.path, commit); };
   const std::vector<Path::Step>& steps = later.path.steps;
   if (steps.empty()) {
-    const Path::Step* other = earlier.path.step_with(later.end.commit.number);
-    const bool is_own = other != nullptr
-                            ? other->object->name.tag != later.end.tag
-                            : earlier.first.number == later.first.number && earlier.first != later.first;
+    // Under another name it may as well be a copy for tests.
+    const auto has_written_elsewhere = [&] {
+      if (const Path::Step* other = earlier.path.step_with(later.first.number))
+        return other->object->name.tag != later.end.tag;
+      if (later.first.number > earlier.end.commit.number)
+        return descends_from(catalog.store(), later, earlier.first, Evidence::proof);
+      return earlier.first.number == later.first.number && earlier.first != later.first;
+    };
     const ops::Restoration& restoration = later.source.restoration;
     const bool has_written_in_its_place = restoration.first_own != 0 && later.source.name.origin != 0 &&
                                           later.source.name.origin == earlier.source.name.id &&
                                           later.end.commit.number >= restoration.first_own;
     // A base's time may be far later than its commit's, so only the restore's shows that this came after that end.
-    return (is_own || has_written_in_its_place) && restoration.time >= earlier.end.time &&
+    return restoration.time >= earlier.end.time &&
            later.first_serial >= earlier.end.serial && !later.path.bases.empty() &&
-           later.path.bases.front()->name.times.low >= earlier.end.time;
+           later.path.bases.front()->name.times.low >= earlier.end.time &&
+ (has_written_in_its_place || (needed == Evidence::likelihood && has_written_elsewhere()));
   }
   auto step = std::ranges::partition_point(
       steps, [&](const Path::Step& each) { return is_shared(each.object->name.parent); });
@@ -89,19 +104,19 @@ bool was_restored_beside(const Stretch& later, const Stretch& earlier) {
          earlier.source.name.id != later.source.name.id;
 }
 
-bool takes_place_of(Catalog& catalog, const Stretch& later, const Stretch& earlier) {
+bool takes_place_of(Catalog& catalog, Stretch& later, const Stretch& earlier, Evidence needed) {
   const bool follows_gap = later.first.number > earlier.end.commit.number;
   // An epoch has one line of commits, but a database may have been taken back along it.
   if (follows_gap && later.first.epoch == earlier.end.tag && !was_in_use_after(catalog, earlier, later.end))
     return true;
-  if ((follows_gap && !was_restored_beside(later, earlier)) || later.first == earlier.end.point())
+  if (later.first == earlier.end.point() || (follows_gap && !was_restored_beside(later, earlier) && descends_from(catalog.store(), later, earlier.end.point(), needed)))
     return later.first_serial >= earlier.end.serial && later.end.serial > earlier.end.serial;
-  return parted_after_the_end_of(catalog, later, earlier);
+  return parted_after_the_end_of(catalog, later, earlier, needed);
 }
 
 }  // namespace
 
-std::vector<End> latest_among(Catalog& catalog, const std::vector<End>& ends) {
+std::vector<End> latest_among(Catalog& catalog, const std::vector<End>& ends, Evidence needed) {
   if (ends.size() < 2) return ends;
   std::vector<Stretch> stretches;
   stretches.reserve(ends.size());
@@ -111,8 +126,8 @@ std::vector<End> latest_among(Catalog& catalog, const std::vector<End>& ends) {
   }
   std::vector<End> latest;
   for (const Stretch& stretch : stretches) {
-    const auto replaces_it = [&](const Stretch& other) {
-      return &other != &stretch && takes_place_of(catalog, other, stretch);
+    const auto replaces_it = [&](Stretch& other) {
+      return &other != &stretch && takes_place_of(catalog, other, stretch, needed);
     };
     if (std::none_of(stretches.rbegin(), stretches.rend(), replaces_it)) latest.push_back(stretch.end);
   }

@@ -32,6 +32,10 @@ std::string PartName::text() const {
   return fmt::format("{}/{:016x}/{}", folder, base, words_of(*this));
 }
 
+std::string LineageName::text() const {
+  return fmt::format("{}/{}", folder, words_of(*this));
+}
+
 std::string HoldName::text() const {
   return fmt::format("{}/{}", folder, words_of(*this));
 }
@@ -64,6 +68,7 @@ std::optional<Name> parse(std::string_view text) {
 template std::optional<LogName> parse(std::string_view text);
 template std::optional<BaseName> parse(std::string_view text);
 template std::optional<PartName> parse(std::string_view text);
+template std::optional<LineageName> parse(std::string_view text);
 template std::optional<HoldName> parse(std::string_view text);
 template std::optional<OwnHeadName> parse(std::string_view text);
 template std::optional<DatabaseName> parse(std::string_view text);

@@ -73,6 +73,16 @@ struct PartName {
   std::string text() const;
 };
 
+// Which commits a base has, so that what came before a gap can be told from another copy's.
+struct LineageName {
+  uint64_t base = 0;  // its id
+  CommitNumber number = 0;
+
+  static constexpr const char* folder = "lineage";
+  static LineageName of(const BaseName& base) { return {base.id, base.commit.number}; }
+  std::string text() const;
+};
+
 // Asks pruning to spare a base's parts, and the log of these commits, for a while after `time`.
 struct HoldName {
   RecordTime time = 0;

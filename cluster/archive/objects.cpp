@@ -155,6 +155,23 @@ std::string read_part(Store& store, const PartName& name, const Manifest& manife
   return pages;
 }
 
+std::optional<bool> Lineage::has(Point commit) const {
+  const auto end = std::ranges::find(epoch_ends, commit.epoch, &Point::epoch);
+  if (end != epoch_ends.end()) return commit.number <= end->number;
+  if (epoch_ends.empty() || commit.number < epoch_ends.back().number) return std::nullopt;
+  return false;
+}
+
+Lineage read_lineage(Store& store, const BaseName& base) {
+  const std::string name = LineageName::of(base).text();
+  if (!store.get(name) && store.get(base.text())) return {};
+  const std::string body = get_object(store, name);
+  if (body.size() % sizeof(Point) != 0) fail_damaged(store, name, "it has the wrong size");
+  Lineage lineage;
+  for (size_t at = 0; at < body.size(); at += sizeof(Point)) lineage.epoch_ends.push_back(load<Point>(&body[at]));
+  return lineage;
+}
+
 const Moment* LogIndex::first_after(CommitNumber number) const {
   const auto found = std::ranges::upper_bound(commits, number, {}, &Moment::number);
   return found != commits.end() ? &*found : nullptr;

@@ -54,6 +54,16 @@ Manifest read_manifest(Store& store, const BaseName& name);
 // Its pages, end to end and in rising order. They are intact.
 std::string read_part(Store& store, const PartName& name, const Manifest& manifest);
 
+struct Lineage {
+  std::vector<Point> epoch_ends;  // newest first
+
+  // Nullopt if that commit's epoch may have been forgotten.
+  std::optional<bool> has(Point commit) const;
+};
+
+// It is empty if the base has none, as those of releases before 0.7.1.
+Lineage read_lineage(Store& store, const BaseName& base);
+
 // One change to one page.
 struct Change {
   PageId page;

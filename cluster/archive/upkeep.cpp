@@ -114,7 +114,7 @@ class Pruner {
     }
     // Until the latest commit has a base, the latest that can be restored stays too.
     for (const std::vector<End>& some : {ends, restorable}) {
-      const std::vector<End> latest = latest_among(catalog_, some);
+      const std::vector<End> latest = latest_among(catalog_, some, Evidence::proof);
       for (const End& end : latest) kept_ends_.insert(end.commit);
       pruned_.histories = latest.size();
     }
@@ -203,11 +203,14 @@ class Pruner {
       const auto is_it = [&](const Base& base) { return base.name.id == name->id; };
       if (name && std::ranges::none_of(catalog_.bases(), is_it)) kept_bases_.insert(name->id);
     }
+    const auto remove_unless_kept = [&](uint64_t base, const Listed& object) {
+      if (!kept_bases_.contains(base))
+        remove_unless_held(object, [&](const HoldName& hold) { return hold.base == base; });
+    };
     for (const auto& [base, parts] : catalog_.parts()) {
-      if (kept_bases_.contains(base)) continue;
-      for (const Listed& part : parts)
-        remove_unless_held(part, [id = base](const HoldName& hold) { return hold.base == id; });
+      for (const Listed& part : parts) remove_unless_kept(base, part);
     }
+    for (const auto& [base, lineage] : catalog_.lineages()) remove_unless_kept(base, lineage);
   }
 
   void remove_unless_held(const Listed& object, const std::function<bool(const HoldName&)>& covers) {
@@ -267,12 +270,12 @@ Names find_damaged(Catalog& catalog, const Names& suspects, const OnProgress& on
   return damaged;
 }
 
-void check_heads_and_names(Catalog& catalog) {
+void check_small_objects(Catalog& catalog) {
   Store& store = catalog.store();
-  for (const char* folder : {OwnHeadName::folder, DatabaseName::folder}) {
+  for (const char* folder : {OwnHeadName::folder, DatabaseName::folder, LineageName::folder}) {
     for (const Listed& listed : store.list(folder)) {
       const std::string& name = listed.name;
-      if (name != head_name && !parse<OwnHeadName>(name) && !parse<DatabaseName>(name)) continue;
+      if (name != head_name && !parse<OwnHeadName>(name) && !parse<DatabaseName>(name) && !parse<LineageName>(name)) continue;
       const std::optional<Error> error = caught([&] { get_object(store, name); }, Errc::corrupt);
       if (bool is_damaged = false; error && store.get(name)) catalog.note_damage(is_damaged, *error);
     }
@@ -286,7 +289,7 @@ Catalog verify(Store& store, const OnProgress& on_progress) {
   std::optional<Catalog> catalog(store);
   if (const Names suspects = find_damaged(*catalog, {}, on_progress); !suspects.empty())
     find_damaged(catalog.emplace(store), suspects, on_progress);
-  check_heads_and_names(*catalog);
+  check_small_objects(*catalog);
   return std::move(*catalog);
 }
 

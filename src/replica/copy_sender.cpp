@@ -28,6 +28,15 @@ CopySender::CopySender(Pager& pager, const std::function<std::optional<Place>(Co
              .root_features = static_cast<uint32_t>(region->checkpoint.features.load())};
 }
 
+std::vector<Point> CopySender::epoch_ends() {
+  std::vector<Point> ends{{source_.point.tag, source_.history_end.commit}};
+  tree::search_ended_epochs(*lane_, [&](const Epoch& epoch) {
+    ends.push_back({epoch.tag, epoch.last});
+    return false;
+  });
+  return ends;
+}
+
 void CopySender::list_unused_pages() {
   tree::walk_free_pages(
       *lane_, [&](tree::Run run) { free_.push_back(run); }, [](PageId /*id*/) {});

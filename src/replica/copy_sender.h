@@ -29,6 +29,7 @@ class CopySender {
   CopySender(Pager& pager, const std::function<std::optional<Place>(CommitNumber)>& place_of);
 
   const CopySource& source() const { return source_; }
+  std::vector<Point> epoch_ends();  // the last commit of each epoch that the snapshot remembers, newest first
 
   struct Part {
     std::string bytes;

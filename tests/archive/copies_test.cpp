@@ -182,6 +182,64 @@ TEST_F(Copies, OneThatWasWrittenBesideTheDatabaseDoesNotTakeOverByALaterBase) {
   }
 }
 
+TEST_F(Copies, APlainOneWithMoreCommitsNeitherPassesForTheLatestNorPrunesIt) {
+  const std::string other = directory_.file("other/port.db"), live = path_;
+  for (const bool is_lineage_damaged : {false, true}) {
+    write();
+    copy("live", "other");
+    use(other);
+    expect_command({"archive", "forget", other}, 0);
+    write(40);
+    use(live);
+    take_base();
+    const State last = write(3);
+    take_base();
+    expect_command({"archive", "base", other, place_}, 0);
+    if (is_lineage_damaged) std::ranges::for_each(files_in("lineage"), spoil);
+    expect_command(restoring("latest"), 2, last.point);
+    expect_command({"archive", "prune", place_, "--keep", "0s"}, 0, "2 histories");
+    expect_restores(last.point, last);
+    fs::remove_all(place_);
+  }
+}
+
+TEST_F(Copies, OneBaseOfOneThatWasRestoredElsewherePrunesNoHistory) {
+  const std::string staging = directory_.file("staging.db"), live = path_;
+  for (const int commits : {1, 40}) {
+    const State early = write();
+    take_base();
+    const State last = write(20);
+    take_base();
+    expect_command({"restore", staging, "--replace", "--archive", place_, "--until", early.point}, 0);
+    use(staging);
+    const State staged = write(commits);
+    take_base();
+    use(live);
+    expect_restores("latest", staged);
+    expect_command({"archive", "prune", place_, "--keep", "0s"}, 0, "2 histories");
+    expect_restores(last.point, last);
+    fs::remove_all(place_);
+  }
+}
+
+TEST_F(Archive, GivesUpWhatCameBeforeAGapOnlyForABaseThatIsKnownToHaveIt) {
+  const State early = write();
+  take_base();
+  database_.reset();
+  expect_command({"archive", "forget", path_}, 0);
+  const State last = write(3);
+  take_base();
+  fs::remove_all(place_ + "/lineage");  // as an earlier release leaves it
+  expect_restores("latest", last);
+  expect_command({"archive", "prune", place_, "--keep", "0s"}, 0);
+  expect_restores(early.point, early);
+  take_base();
+  expect_command({"archive", "prune", place_, "--keep", "0s"}, 0);
+  expect_command(restoring(early.point), 1);
+  expect_restores("latest", last);
+  EXPECT_EQ(files_in("lineage").size(), 1U);
+}
+
 TEST_F(Copies, ABackupFromBeforeTheArchiveTakesOverOnceItHasReplacedTheDatabaseAndIsWritten) {
   const std::string old = directory_.file("old.bak"), staging = directory_.file("staging.db");
   for (const auto& [replaces, writes] : {std::pair(true, true), {true, false}, {false, true}}) {

@@ -147,6 +147,38 @@ TEST(ForkedHistories, LoseNothingThatIsWantedToPruningBesideDamage) {
   EXPECT_GT(removed, seeds);
 }
 
+// Plain copies are made and written at random, and the archive gets only a base of one now and then.
+TEST(ForkedHistories, ThatHaveOnlyBasesGiveWayToTheirOwnDescendantsAlone) {
+  using Copy = std::vector<Moment>;  // its commits, newest first
+  for (uint64_t seed = 0; seed < seeds; ++seed) {
+    Model model(seed);
+    model.store.objects.clear();
+    model.commits.resize(1);
+    std::vector<Copy> copies{model.commits};
+    std::set<CommitId> childless;
+    for (int steps = 0; steps < 30; ++steps) {
+      if (model.random.one_in(20)) copies.push_back(copies[model.random.below(copies.size())]);
+      Copy& copy = copies[model.random.below(copies.size())];
+      const RecordTime now = model.clock += 10;
+      copy.insert(copy.begin(), model.commits.emplace_back(Moment{copy[0].number + 1, now, now, now, 0}));
+      if (!model.random.one_in(3)) continue;
+      std::string lineage;
+      for (const Moment& commit : copy) {
+        lineage += pack(commit.point());
+        childless.erase(id_of(commit));
+      }
+      childless.insert(id_of(copy[0]));
+      ++model.serial;
+      put_object(model.store, LineageName{copy[0].digest, copy[0].number}.text(), lineage);
+      model.take_base(copy[0]);
+      ASSERT_EQ(model.latest(), childless.size() == 1 ? std::optional(id_of(copy[0])) : std::nullopt) << seed;
+      if (!model.random.one_in(3)) continue;
+      prune(model.store, now + 5, false);
+      ASSERT_EQ(model.restorable(), childless) << seed;
+    }
+  }
+}
+
 TEST(ForkedHistories, ArePrunedDownToANewBase) {
   for (uint64_t seed = 0; seed < seeds; ++seed) {
     Model model(seed);
