@@ -59,7 +59,7 @@ class Catalog {
   std::span<LogObject> logs() { return logs_; }                        // by their parents' numbers
   std::span<Base> bases() { return bases_; }                           // by their numbers
   const std::map<uint64_t, std::vector<Listed>>& parts() const { return parts_; }  // by their bases' ids
-  const std::map<uint64_t, Listed>& lineages() const { return lineages_; }  // likewise
+  const std::map<uint64_t, Listed>& lineages() const { return lineages_; }         // likewise
   const std::vector<Listed>& partial_files() const { return partial_files_; }
 
   // A damaged object is on no path. Each error names one, and all but a missing part are found only by reading.

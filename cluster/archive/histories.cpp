@@ -47,7 +47,8 @@ Stretch stretch_to(Catalog& catalog, const End& end) {
 // Whether a commit from before the stretch led to it. A higher number does not show that: a copy may have had more commits.
 bool descends_from(Store& store, Stretch& stretch, Point commit, Evidence needed) {
   const auto read = [&] {
-    stretch.lineage = stretch.path.bases.empty() ? Lineage() : read_lineage(store, stretch.path.bases.back()->name);
+    stretch.lineage =
+        stretch.path.bases.empty() ? Lineage() : read_lineage(store, stretch.path.bases.back()->name);
   };
   if (!stretch.lineage) caught(read, Errc::corrupt);
   return stretch.lineage && stretch.lineage->has(commit).value_or(needed == Evidence::likelihood);
@@ -71,10 +72,9 @@ bool parted_after_the_end_of(Catalog& catalog, Stretch& later, const Stretch& ea
                                           later.source.name.origin == earlier.source.name.id &&
                                           later.end.commit.number >= restoration.first_own;
     // A base's time may be far later than its commit's, so only the restore's shows that this came after that end.
-    return restoration.time >= earlier.end.time &&
-           later.first_serial >= earlier.end.serial && !later.path.bases.empty() &&
-           later.path.bases.front()->name.times.low >= earlier.end.time &&
- (has_written_in_its_place || (needed == Evidence::likelihood && has_written_elsewhere()));
+    return restoration.time >= earlier.end.time && later.first_serial >= earlier.end.serial &&
+           !later.path.bases.empty() && later.path.bases.front()->name.times.low >= earlier.end.time &&
+           (has_written_in_its_place || (needed == Evidence::likelihood && has_written_elsewhere()));
   }
   auto step = std::ranges::partition_point(
       steps, [&](const Path::Step& each) { return is_shared(each.object->name.parent); });
@@ -109,7 +109,9 @@ bool takes_place_of(Catalog& catalog, Stretch& later, const Stretch& earlier, Ev
   // An epoch has one line of commits, but a database may have been taken back along it.
   if (follows_gap && later.first.epoch == earlier.end.tag && !was_in_use_after(catalog, earlier, later.end))
     return true;
-  if (later.first == earlier.end.point() || (follows_gap && !was_restored_beside(later, earlier) && descends_from(catalog.store(), later, earlier.end.point(), needed)))
+  if (later.first == earlier.end.point() ||
+      (follows_gap && !was_restored_beside(later, earlier) &&
+       descends_from(catalog.store(), later, earlier.end.point(), needed)))
     return later.first_serial >= earlier.end.serial && later.end.serial > earlier.end.serial;
   return parted_after_the_end_of(catalog, later, earlier, needed);
 }

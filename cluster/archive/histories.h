@@ -10,7 +10,8 @@ enum class Evidence { likelihood, proof };
 
 // Those of `ends` that "the latest commit" could mean, which is all but those whose place another has taken.
 // There are several if copies of the database were in use at once.
-std::vector<End> latest_among(Catalog& catalog, const std::vector<End>& ends, Evidence needed = Evidence::likelihood);
+std::vector<End> latest_among(Catalog& catalog, const std::vector<End>& ends,
+                              Evidence needed = Evidence::likelihood);
 
 // Other histories' commits that were the last both before and after that time, with no archiver to see them in between.
 // Their files may have been in use then, or set aside.

@@ -168,7 +168,8 @@ Lineage read_lineage(Store& store, const BaseName& base) {
   const std::string body = get_object(store, name);
   if (body.size() % sizeof(Point) != 0) fail_damaged(store, name, "it has the wrong size");
   Lineage lineage;
-  for (size_t at = 0; at < body.size(); at += sizeof(Point)) lineage.epoch_ends.push_back(load<Point>(&body[at]));
+  for (size_t at = 0; at < body.size(); at += sizeof(Point))
+    lineage.epoch_ends.push_back(load<Point>(&body[at]));
   return lineage;
 }
 

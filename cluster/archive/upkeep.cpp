@@ -275,7 +275,9 @@ void check_small_objects(Catalog& catalog) {
   for (const char* folder : {OwnHeadName::folder, DatabaseName::folder, LineageName::folder}) {
     for (const Listed& listed : store.list(folder)) {
       const std::string& name = listed.name;
-      if (name != head_name && !parse<OwnHeadName>(name) && !parse<DatabaseName>(name) && !parse<LineageName>(name)) continue;
+      if (name != head_name && !parse<OwnHeadName>(name) && !parse<DatabaseName>(name) &&
+          !parse<LineageName>(name))
+        continue;
       const std::optional<Error> error = caught([&] { get_object(store, name); }, Errc::corrupt);
       if (bool is_damaged = false; error && store.get(name)) catalog.note_damage(is_damaged, *error);
     }
