@@ -17,6 +17,7 @@ class Caches {
   // What to store for a write. It lasts until the next call.
   Bytes to_store(uint64_t offset, Bytes written);
   void note_commit(const StoredFile& file);
+  bool has_pages_of(const StoredFile& file) const { return pages_ == file.version(); }
   void distrust_pages() { pages_.reset(); }
 
  private:

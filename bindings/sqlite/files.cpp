@@ -15,7 +15,7 @@ MainFile& main_of(sqlite3_file* file) {
 }
 
 constexpr sqlite3_io_methods main_methods{
-    .iVersion = 3,
+    .iVersion = 1,
     .xClose = [](sqlite3_file* file) { return delete &main_of(file), SQLITE_OK; },
     .xRead =
         [](sqlite3_file* file, void* out, int bytes, sqlite3_int64 offset) {
@@ -52,15 +52,10 @@ constexpr sqlite3_io_methods main_methods{
         },
     .xSectorSize = [](sqlite3_file*) { return 512; },
     .xDeviceCharacteristics =
-        [](sqlite3_file*) {
+        [](sqlite3_file* file) {
+          main_of(file).note_call();  // the only one that a rollback is sure to make
           return SQLITE_IOCAP_SAFE_APPEND | SQLITE_IOCAP_SEQUENTIAL | SQLITE_IOCAP_POWERSAFE_OVERWRITE;
-        },
-    .xFetch =
-        [](sqlite3_file* file, sqlite3_int64, int, void** page) {
-          *page = nullptr;
-          return guarded(SQLITE_IOERR_LOCK, [&] { return main_of(file).note_fetch(), SQLITE_OK; });
-        },
-    .xUnfetch = [](sqlite3_file*, sqlite3_int64, void*) { return SQLITE_OK; }};
+        }};
 
 int close_journal(sqlite3_file* file) {
   std::string& journal = main_of(file).journal();
@@ -105,14 +100,14 @@ constexpr sqlite3_io_methods journal_methods = [] {
 }  // namespace
 
 void open_main_file(const char* path, int flags, sqlite3_file* file) {
-  *static_cast<File*>(file) = {{&main_methods}, new MainFile(path, flags)};
+  *static_cast<File*>(file) = {{&main_methods}, new MainFile(path, flags, file)};
 }
 
 bool is_on_wharf(const sqlite3_file* main) {
   return main->pMethods == &main_methods;
 }
 
-// A file control would take the main database's mutex (see LockingMode::note_connection).
+// A file control would take the main database's mutex, and to wait for that SQLite lets go of the calling file's.
 MainFile* main_file_of(sqlite3* connection) {
   const char* const name = sqlite3_db_filename(connection, nullptr);
   if (name == nullptr || *name == '\0') return nullptr;

@@ -5,7 +5,6 @@
 
 #include "sqlite/errors.h"
 #include "sqlite/files.h"
-#include "sqlite/header.h"
 
 namespace wharf::sqlite {
 namespace {
@@ -20,11 +19,12 @@ constexpr auto long_wait = 1s;
 
 }  // namespace
 
-MainFile::MainFile(const char* path, int flags)
+MainFile::MainFile(const char* path, int flags, const sqlite3_file* file)
     : path_(path),
       read_only_((flags & SQLITE_OPEN_READONLY) != 0),
       handle_(path, read_only_, (flags & SQLITE_OPEN_CREATE) != 0),
-      file_(path_) {
+      file_(path_),
+ modes_(path, file) {
   const bool never_locks = sqlite3_uri_boolean(path, "immutable", 0) != 0;
   if (never_locks) file_.open(snapshot_.emplace(handle_.database().snapshot()));
 }
@@ -54,20 +54,23 @@ std::optional<Transaction> MainFile::take_writer() {
 }
 
 int MainFile::read(std::span<char> out, uint64_t offset) {
-  if (offset == 0 && out.size() > header::bytes && level_ != SQLITE_LOCK_NONE && connection_ != nullptr) {
-    const auto note = [&] { return locking_mode_.note_read_of_first_page(*connection_), SQLITE_OK; };
-    if (const int code = guarded(SQLITE_IOERR_LOCK, note)) return code;
-  }
   with_view([&](Snapshot& view) { file_.read(view, offset, out); });
   if (level_ != SQLITE_LOCK_NONE) caches_.show(file_, offset, out);
+  if (offset == 0) seal_if_checked();
   return offset + out.size() <= file_.size() ? SQLITE_OK : SQLITE_IOERR_SHORT_READ;
 }
 
-void MainFile::note_fetch() {
-  if (level_ == SQLITE_LOCK_SHARED && connection_ != nullptr) locking_mode_.note_fetch(*connection_);
+// After a lock, SQLite checks its cache, takes the file's size, and reads the first page if it lacks it.
+void MainFile::seal_if_checked() {
+  if (level_ == SQLITE_LOCK_SHARED && caches_.has_pages_of(file_)) modes_.set_sealed(true);
+}
+
+void MainFile::note_call() {
+  if (level_ > SQLITE_LOCK_SHARED) modes_.set_back();
 }
 
 int MainFile::write(Bytes bytes, uint64_t offset) {
+  modes_.check_journal();
   file_.write(writer(), offset, caches_.to_store(offset, bytes));
   return SQLITE_OK;
 }
@@ -79,21 +82,24 @@ int MainFile::truncate(uint64_t size) {
 
 uint64_t MainFile::size() {
   with_view([](Snapshot&) {});
+  seal_if_checked();
   return file_.size();
 }
 
 int MainFile::lock(int level) {
   int code = SQLITE_OK;
   if (level_ == SQLITE_LOCK_NONE) code = begin();
-  if (code == SQLITE_OK && level_ <= SQLITE_LOCK_SHARED && level > SQLITE_LOCK_SHARED) code = reserve();
+  if (code == SQLITE_OK && level_ <= SQLITE_LOCK_SHARED && level > SQLITE_LOCK_SHARED) {
+ code = reserve();
+ if (code == SQLITE_OK) modes_.note_write_lock();
+}
   if (code == SQLITE_OK) level_ = std::max(level_, level);
   return code;
 }
 
 int MainFile::begin() {
-  if (is_applying_pragma()) return SQLITE_LOCKED;  // it may have been called from a lock of this very file
   snapshot_.reset();
-  if (connection_ != nullptr) locking_mode_.note_lock(*connection_);
+  if (connection_ != nullptr && main_file_of(*connection_) == nullptr) modes_.note_foreign_main();
   ClusterWait wait(handle_.database(), busy_handler_);
   const int code = guarded(SQLITE_IOERR_LOCK, [&] {
     if (!try_take_turn(wait)) {
@@ -189,6 +195,7 @@ void MainFile::become_reader() {
 int MainFile::unlock(int level) {
   if (level >= level_) return SQLITE_OK;
   level_ = level;
+  modes_.set_sealed(level == SQLITE_LOCK_SHARED);
   const bool was_long = guessed_at_ && Clock::now() - *std::exchange(guessed_at_, {}) > long_turn;
   if (level != SQLITE_LOCK_NONE) {
     if (writer_) become_reader();
@@ -206,7 +213,6 @@ int MainFile::commit() {
   if (!writer_) return SQLITE_OK;
   const int code = guarded(SQLITE_IOERR_WRITE, [&] {
     Transaction ending = take_writer().value();
-    if (connection_ != nullptr) locking_mode_.keep_normal(*connection_);
     file_.prepare_commit(ending);
     snapshot_ = ending.commit_and_read();
     caches_.note_commit(file_);
@@ -227,20 +233,19 @@ int MainFile::commit_beside_other_files() {
 int MainFile::control(int operation, void* argument) {
   switch (operation) {
     case SQLITE_FCNTL_COMMIT_PHASETWO:
+      note_call();
       return commit();
     case SQLITE_FCNTL_SYNC:  // its argument names a super-journal
       return argument != nullptr ? commit_beside_other_files() : SQLITE_OK;
     case SQLITE_FCNTL_PDB:
-      locking_mode_.note_connection();
+      modes_.note_connection();
       if (connection_ == nullptr) connection_ = static_cast<sqlite3**>(argument);
       return SQLITE_OK;
     case SQLITE_FCNTL_BUSYHANDLER:
       std::memcpy(&busy_handler_, argument, sizeof busy_handler_);
       return SQLITE_OK;
     case SQLITE_FCNTL_PRAGMA:
-      return pragmas_.answer(*connection_, static_cast<char**>(argument), !locking_mode_.is_watched());
-    case set_locking_normal_control:
-      return locking_mode_.set_normal(*connection_, static_cast<const char*>(argument));
+      return pragmas_.answer(*connection_, static_cast<char**>(argument));
     case SQLITE_FCNTL_HAS_MOVED:
       *static_cast<int*>(argument) = handle_.was_replaced() ? 1 : 0;
       return SQLITE_OK;

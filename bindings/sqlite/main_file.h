@@ -15,7 +15,7 @@
 #include "sqlite/cluster_wait.h"
 #include "sqlite/forecast.h"
 #include "sqlite/handles.h"
-#include "sqlite/locking_mode.h"
+#include "sqlite/pager_modes.h"
 #include "sqlite/pragmas.h"
 #include "sqlite/stored_file.h"
 
@@ -24,19 +24,19 @@ namespace wharf::sqlite {
 // Its methods are those of sqlite3_io_methods, and return SQLite's codes or throw.
 class MainFile {
  public:
-  MainFile(const char* path, int flags);
+  MainFile(const char* path, int flags, const sqlite3_file* file);
   MainFile(const MainFile&) = delete;
   MainFile& operator=(const MainFile&) = delete;
   ~MainFile() { take_writer(); }
 
   int read(std::span<char> out, uint64_t offset);
-  void note_fetch();  // no page is ever mapped
   int write(Bytes bytes, uint64_t offset);
   int truncate(uint64_t size);
   uint64_t size();
   int lock(int level);
   int unlock(int level);
   int control(int operation, void* argument);
+  void note_call();
 
   std::string& journal() { return journal_; }
 
@@ -45,6 +45,7 @@ class MainFile {
   bool is_query_only() const;
   bool try_take_turn(ClusterWait& wait);
   bool try_begin_writing(const std::function<std::chrono::nanoseconds()>& more_time);
+  void seal_if_checked();
   int reserve();
   int commit();
   int commit_beside_other_files();
@@ -62,7 +63,7 @@ class MainFile {
   Forecast forecast_;
   Caches caches_;
   Pragmas pragmas_;
-  LockingMode locking_mode_;
+  PagerModes modes_;
   // At most one of these is set.
   std::optional<Snapshot> snapshot_;
   std::optional<Transaction> writer_;

@@ -1,6 +1,7 @@
 #include "sqlite/pragmas.h"
 
 #include <algorithm>
+#include <cstring>
 #include <initializer_list>
 
 namespace wharf::sqlite {
@@ -12,23 +13,25 @@ bool is_word(const char* text, const char* word) {
   return text != nullptr && sqlite3_stricmp(text, word) == 0;
 }
 
+bool abbreviates(const char* text, const char* word) {
+  return *text != '\0' && sqlite3_strnicmp(text, word, static_cast<int>(std::strlen(text))) == 0;
+}
+
 bool is_one_of(const char* text, std::initializer_list<const char*> words) {
   return std::ranges::any_of(words, [&](const char* word) { return is_word(text, word); });
 }
 
 }  // namespace
 
-int Pragmas::answer(sqlite3* connection, char** words, bool may_cache) {
+int Pragmas::answer(sqlite3* connection, char** words) {
   if (is_own_pragma) return SQLITE_NOTFOUND;
   const char* const name = words[1];
   const char* const value = words[2];
-  if (!may_cache && value != nullptr && is_one_of(name, {"cache_size", "default_cache_size"}))
-    return SQLITE_OK;
   const char* answer = nullptr;
   if (is_word(name, "journal_mode")) {
     // Programs ask for these two by habit, and some check the answer. Savepoints need the journal that OFF would drop.
     if (value != nullptr)
-      pretended_journal_mode_ = is_word(value, "wal") ? "wal" : is_word(value, "off") ? "off" : nullptr;
+      pretended_journal_mode_ = abbreviates(value, "wal") ? "wal" : abbreviates(value, "off") ? "off" : nullptr;
     answer = pretended_journal_mode_;
   } else if (is_word(name, "locking_mode") && is_word(value, "exclusive")) {
     answer = "normal";
@@ -45,10 +48,6 @@ int Pragmas::answer(sqlite3* connection, char** words, bool may_cache) {
   if (answer == nullptr) return SQLITE_NOTFOUND;
   words[0] = sqlite3_mprintf("%s", answer);
   return words[0] != nullptr ? SQLITE_OK : SQLITE_NOMEM;
-}
-
-bool is_applying_pragma() {
-  return is_own_pragma;
 }
 
 int apply_pragma(sqlite3* connection, const char* pragma) {

@@ -11,7 +11,7 @@ namespace wharf::sqlite {
 class Pragmas {
  public:
   // For SQLITE_FCNTL_PRAGMA.
-  int answer(sqlite3* connection, char** words, bool may_cache);
+  int answer(sqlite3* connection, char** words);
   bool is_query_only() const { return query_only_; }
 
  private:
@@ -21,6 +21,5 @@ class Pragmas {
 
 // For those that take effect as they are prepared. They are never run, so the program's traces do not show them.
 int apply_pragma(sqlite3* connection, const char* pragma);
-bool is_applying_pragma();  // on this thread
 
 }  // namespace wharf::sqlite

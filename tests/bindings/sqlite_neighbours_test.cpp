@@ -60,7 +60,9 @@ TEST_F(Neighbours, AnAttachedFileNeverHasExclusiveLockingOrALogOfSqlites) {
   EXPECT_EQ(sum(), 1000);
   connect(0).run("update t set n = 2");
   EXPECT_EQ(sql.number("select sum(n) from t"), 2000);
-  EXPECT_NE(code_of(sql, "detach ours;" + attach), SQLITE_OK);
+  sql.run("detach ours;" + attach + "; select sum(n) from t");
+  connect(0).run("update t set n = 3");
+  EXPECT_EQ(sql.number("select sum(n) from t"), 3000);
 }
 
 TEST_F(Neighbours, ExclusiveLockingThatIsSetDuringATransactionGivesNoOldRows) {
@@ -68,7 +70,6 @@ TEST_F(Neighbours, ExclusiveLockingThatIsSetDuringATransactionGivesNoOldRows) {
   sql.run("attach 'file:" + dir_.file() + "?vfs=wharf' as ours");
   sql.run("begin; select sum(n) from t; pragma locking_mode = exclusive; commit");
   connect().run("update t set n = 2");
-  EXPECT_EQ(code_of(sql, "select sum(n) from t"), SQLITE_IOERR_LOCK);
   EXPECT_EQ(sql.number("select sum(n) from t"), 2000);
 }
 
@@ -83,8 +84,7 @@ TEST_F(Neighbours, ExclusiveLockingThatIsSetDuringATransactionGivesNoOldFirstPag
       sql.run("attach 'file:" + dir_.file() + "?vfs=wharf' as ours");
       EXPECT_EQ(sql.number("pragma ours.user_version"), version);
       sql.run("begin; " + work + "; pragma locking_mode = exclusive; rollback");
-      ASSERT_EQ(code_of(sql, "pragma ours.user_version") & 0xFF, SQLITE_IOERR);
-      connect().run("pragma user_version = " + std::to_string(++version));
+      connect(0).run("pragma user_version = " + std::to_string(++version));
       EXPECT_EQ(sql.number("pragma ours.user_version"), version);
     }
   }
@@ -96,11 +96,75 @@ TEST_F(Neighbours, ExclusiveLockingThatWasSetBackGivesNoOldRows) {
   sql.run("begin; select n from t; pragma locking_mode = exclusive; commit");
   sql.run("pragma mmap_size = 0; pragma locking_mode = normal");
   connect().run("update t set n = 2");
-  EXPECT_EQ(code_of(sql, "select sum(n) from t"), SQLITE_IOERR_LOCK);
   EXPECT_EQ(sql.number("select sum(n) from t"), 2000);
   sql.run(
       "pragma ours.page_size = 1024; vacuum ours; begin; savepoint a; drop table t; rollback to a; commit");
   EXPECT_EQ(sql.text("pragma ours.integrity_check"), "ok");
+}
+
+TEST_F(Neighbours, ExclusiveLockingMissesAFileThatWasOnlyEverLockedAfterAnother) {
+  SqlConnection sql(":memory:", "unix");
+  sql.run("attach 'file:" + dir_.file() + "?vfs=wharf' as ours");
+  sql.run("begin; select * from main.sqlite_master; select n from t; pragma locking_mode = exclusive; commit");
+  connect(0).run("pragma user_version = 7");
+  EXPECT_EQ(sql.number("pragma ours.user_version"), 7);
+}
+
+TEST_F(Neighbours, ExclusiveLockingMissesASharedCache) {
+  int64_t version = 0;
+  for (const std::string meanwhile : {"select 1", "select n from t", "update t set n = 1"}) {
+    const std::string name = "file:" + dir_.file() + "?vfs=wharf&cache=shared";
+    SqlConnection owner(name), guest(":memory:", "unix");
+    owner.run("select n from t; begin;" + meanwhile);
+    guest.run("pragma locking_mode = exclusive; attach '" + name + "' as ours");
+    owner.run("commit; select n from t");
+    connect(0).run("pragma user_version = " + std::to_string(++version));
+    EXPECT_EQ(owner.number("pragma user_version"), version) << meanwhile;
+    EXPECT_EQ(guest.number("pragma ours.user_version"), version) << meanwhile;
+  }
+}
+
+// Release 0.6 trusts its cache by that counter.
+TEST_F(Neighbours, CommitsToAnAttachedFileDuringAQueryAreStoredAndCounted) {
+  const auto counter = [&] {
+    const SqlConnection reader = connect();
+    sqlite3_file* file = nullptr;
+    sqlite3_file_control(reader.get(), "main", SQLITE_FCNTL_FILE_POINTER, static_cast<void*>(&file));
+    char last_byte = 0;
+    file->pMethods->xRead(file, &last_byte, 1, 27);
+    return last_byte;
+  };
+  SqlConnection sql(":memory:", "unix");
+  sql.run("attach 'file:" + dir_.file() + "?vfs=wharf' as ours");
+  sqlite3_stmt* query = nullptr;
+  ASSERT_EQ(sqlite3_prepare_v2(sql.get(), "select n from t", -1, &query, nullptr), SQLITE_OK);
+  EXPECT_EQ(sqlite3_step(query), SQLITE_ROW);
+  const char first = counter();
+  for (int commits = 1; commits <= 3; ++commits) {
+    sql.run("update t set n = n + 1 where id = 1; pragma locking_mode = exclusive");
+    EXPECT_EQ(sum(), commits);
+    EXPECT_EQ(counter(), first + commits);
+  }
+  sqlite3_finalize(query);
+  connect(0).run("update t set n = 2");
+  EXPECT_EQ(sql.number("select sum(n) from t"), 2000);
+}
+
+TEST_F(Neighbours, AFailedStatementLeavesNoRowsWithTheJournalOff) {
+  const std::string half_fails = "insert into t(id, n) values(2000, 5), (1, 5)";
+  SqlConnection sql(":memory:", "unix"), direct = connect();
+  sql.run("attach 'file:" + dir_.file() + "?vfs=wharf' as ours; pragma journal_mode = off");
+  direct.run("pragma journal_mode = o");
+  for (const SqlConnection* each : {&sql, &direct}) {
+    each->run("begin; update t set n = 1");
+    EXPECT_EQ(code_of(*each, half_fails), SQLITE_CONSTRAINT_PRIMARYKEY);
+    each->run("commit");
+    ASSERT_EQ(sum(), 1000);
+  }
+  sql.run("begin immediate; pragma journal_mode = off");
+  EXPECT_EQ(code_of(sql, half_fails), SQLITE_CONSTRAINT_PRIMARYKEY);
+  EXPECT_EQ(code_of(sql, "commit"), SQLITE_IOERR_WRITE);
+  EXPECT_EQ(sql.number("select sum(n) from t"), 1000);
 }
 
 // That rollback makes SQLite forget its schemas.

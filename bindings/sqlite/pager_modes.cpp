@@ -1,0 +1,121 @@
+#include "sqlite/pager_modes.h"
+
+#include <cstdint>
+#include <cstring>
+#include <memory>
+#include <string>
+#include <utility>
+
+#include "sqlite/pragmas.h"
+#include "wharf/error.h"
+
+namespace wharf::sqlite {
+
+// The start of `struct Pager` in SQLite's pager.c, which is the same in 3.40 and 3.53.
+struct PagerFlags {
+  const sqlite3_vfs* vfs;
+  uint8_t is_exclusive, journal_mode, uses_journal, syncs[5];
+  uint8_t is_temporary, never_locks, is_read_only, is_in_memory, has_memory_vfs;
+  uint8_t state, lock, has_counted_change;
+};
+
+namespace {
+
+constexpr uint8_t journal_delete = 0, journal_off = 2, journal_memory = 4;
+constexpr uintptr_t pager_bytes_max = 4096;
+
+// Where sqlite3_database_file_object finds it: before the four zeros that precede the name.
+PagerFlags* pager_of(const char* path) {
+  void* pager = nullptr;
+  std::memcpy(static_cast<void*>(&pager), path - 4 - sizeof pager, sizeof pager);
+  return static_cast<PagerFlags*>(pager);
+}
+
+// Tries each flag on a database in memory. Every pager lies at the same distance before its file.
+bool flags_work(uintptr_t distance) {
+  // The assertions of a debugging build know that a sealed file is not temporary.
+  if (distance > pager_bytes_max || (sqlite3_compileoption_used != nullptr && sqlite3_compileoption_used("DEBUG") != 0))
+    return false;
+  sqlite3* opened = nullptr;
+  const int code = sqlite3_open_v2(":memory:", &opened, SQLITE_OPEN_READWRITE | SQLITE_OPEN_PRIVATECACHE, "unix");
+  const std::unique_ptr<sqlite3, int (*)(sqlite3*)> trial(opened, sqlite3_close);
+  char* file = nullptr;
+  if (code != SQLITE_OK || sqlite3_file_control(opened, "main", SQLITE_FCNTL_FILE_POINTER, static_cast<void*>(&file)) != SQLITE_OK)
+    return false;
+  PagerFlags& flags = *reinterpret_cast<PagerFlags*>(file - distance);
+  if (flags.vfs != sqlite3_vfs_find("unix") || flags.journal_mode != journal_memory || flags.is_temporary != 1 ||
+      flags.is_in_memory != 1 || flags.lock != SQLITE_LOCK_EXCLUSIVE || flags.has_counted_change != 1)
+    return false;
+  sqlite3_exec(opened, "pragma journal_mode = off; pragma locking_mode = normal", nullptr, nullptr, nullptr);
+  if (flags.journal_mode != journal_off || flags.is_exclusive != 1) return false;
+  flags.is_temporary = 0;
+  apply_pragma(opened, "pragma locking_mode = normal");
+  flags.is_temporary = 1;
+  return std::exchange(flags.is_exclusive, 1) == 0;
+}
+
+}  // namespace
+
+bool PagerModes::try_watch() {
+  static std::atomic<bool> have_worked = false;
+  thread_local bool is_trying = false;  // the program's automatic extensions may attach a file to the trial
+  if (is_trying) return true;
+  PagerFlags* const flags = pager_of(path_);
+  if (!have_worked) {
+    is_trying = true;
+    const bool work = flags_work(reinterpret_cast<uintptr_t>(file_) - reinterpret_cast<uintptr_t>(flags));
+    is_trying = false;
+    if (!work) return false;
+    have_worked = true;
+  }
+  const std::lock_guard lock(mutex_);
+  flags_ = flags;
+  if (is_sealed_) apply();
+  return true;
+}
+
+void PagerModes::note_connection() {
+  if (has_connection_.exchange(true)) try_watch();
+}
+
+void PagerModes::note_foreign_main() {
+  if (try_watch()) return;
+  throw Error(Errc::invalid_argument,
+              std::string(path_) + ": with this build of SQLite, it can be attached only to a main database that is on Wharf");
+}
+
+void PagerModes::apply() {
+  if (flags_ == nullptr) return;
+  flags_->is_exclusive = 0;
+  flags_->is_temporary = is_sealed_ ? 1 : 0;
+}
+
+void PagerModes::set_back() {
+  const std::lock_guard lock(mutex_);
+  apply();
+}
+
+void PagerModes::set_sealed(bool is_sealed) {
+  const std::lock_guard lock(mutex_);
+  is_sealed_ = is_sealed;
+  apply();
+}
+
+// SQLite counts no changes in a file that was sealed as its last write ended.
+void PagerModes::note_write_lock() {
+  set_sealed(false);
+  const std::lock_guard lock(mutex_);
+  if (flags_ == nullptr) return;
+  flags_->has_counted_change = 0;
+  if (flags_->journal_mode == journal_off) flags_->journal_mode = journal_delete;
+}
+
+// Between the write lock and the first change, SQLite takes that mode without a call to the file.
+void PagerModes::check_journal() {
+  const std::lock_guard lock(mutex_);
+  if (flags_ == nullptr || flags_->journal_mode != journal_off) return;
+  throw Error(Errc::invalid_argument,
+              std::string(path_) + ": journal_mode=OFF was set inside this transaction, so nothing was stored; run it again");
+}
+
+}  // namespace wharf::sqlite

@@ -1,0 +1,46 @@
+// Keeps a file out of two of SQLite's modes, when the pragmas that set them go to another file.
+//
+// With locking_mode=EXCLUSIVE, SQLite never unlocks, and so would keep one snapshot for ever. With journal_mode=OFF it
+// cannot undo a statement. Both reach every file of a connection, but only its main database hears of them.
+//
+// SQLite has no call that sets them back, and a pragma is not safe inside a VFS: it may read the schemas, end the
+// transaction or let go of a shared cache's mutex. So this writes to the flags of SQLite's pager, once a trial has shown
+// where they are. It leaves alone a file that has one connection, whose main database is on Wharf.
+#pragma once
+
+#include <atomic>
+#include <mutex>
+
+#include "sqlite/api.h"
+
+namespace wharf::sqlite {
+
+struct PagerFlags;
+
+class PagerModes {
+ public:
+  PagerModes(const char* path, const sqlite3_file* file) : path_(path), file_(file) {}  // as xOpen got them
+
+  void note_connection();  // a second means a shared cache
+  void note_foreign_main();
+  // These are for a file that is locked.
+  void set_back();
+  void note_write_lock();
+  void check_journal();
+  // A reader whose pages are cached may never call the file again. So until the lock changes, SQLite is told that the file
+  // is temporary, since such a file's mode cannot be set. It would neither check such a file's cache nor store its commits.
+  void set_sealed(bool is_sealed);
+
+ private:
+  bool try_watch();
+  void apply();
+
+  const char* path_;
+  const sqlite3_file* file_;
+  std::mutex mutex_;  // SQLite names a new connection without the shared cache's mutex
+  PagerFlags* flags_ = nullptr;
+  std::atomic<bool> has_connection_ = false;
+  bool is_sealed_ = false;
+};
+
+}  // namespace wharf::sqlite
