@@ -9,6 +9,7 @@ namespace wharf::sqlite {
 namespace {
 
 constexpr size_t kept_journal_bytes = 1 << 20;
+constexpr Bytes mark_after_super_journal = "\xd9\xd5\x05\xf9\x20\xa1\x63\xd7";
 
 MainFile& main_of(sqlite3_file* file) {
   return *static_cast<File*>(file)->main;
@@ -72,7 +73,10 @@ int read_journal(sqlite3_file* file, void* out, int bytes, sqlite3_int64 offset)
   return static_cast<int>(copied) == bytes ? SQLITE_OK : SQLITE_IOERR_SHORT_READ;
 }
 
+// SQLite would skip the rollback, and keep the changed pages, if it found the name of a super-journal that is gone. A plain
+// file deletes that as it rolls back, since it cannot see this journal.
 int write_journal(sqlite3_file* file, const void* from, int bytes, sqlite3_int64 offset) {
+  if (Bytes(static_cast<const char*>(from), bytes) == mark_after_super_journal) return SQLITE_OK;
   return guarded(SQLITE_IOERR_WRITE, [&] {
     std::string& journal = main_of(file).journal();
     journal.resize(std::max<size_t>(journal.size(), offset));

@@ -24,6 +24,8 @@ namespace {
 constexpr uint8_t journal_delete = 0, journal_off = 2, journal_memory = 4;
 constexpr uintptr_t pager_bytes_max = 4096;
 
+thread_local bool is_trying = false;
+
 // Where sqlite3_database_file_object finds it: before the four zeros that precede the name.
 PagerFlags* pager_of(const char* path) {
   void* pager = nullptr;
@@ -56,10 +58,13 @@ bool flags_work(uintptr_t distance) {
 
 }  // namespace
 
+bool is_trying_flags() {
+  return is_trying;
+}
+
 bool PagerModes::try_watch() {
   static std::atomic<bool> have_worked = false;
-  thread_local bool is_trying = false;  // the program's automatic extensions may attach a file to the trial
-  if (is_trying) return true;
+  if (is_trying) return true;  // the program's automatic extensions may attach a file to the trial
   PagerFlags* const flags = pager_of(path_);
   if (!have_worked) {
     is_trying = true;

@@ -17,6 +17,8 @@ namespace wharf::sqlite {
 
 struct PagerFlags;
 
+bool is_trying_flags();  // on this thread, which opens a connection for that
+
 class PagerModes {
  public:
   PagerModes(const char* path, const sqlite3_file* file) : path_(path), file_(file) {}  // as xOpen got them

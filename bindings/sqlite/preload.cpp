@@ -10,7 +10,10 @@
 #include <cstdio>
 #include <cstring>
 
+#include "sqlite/pager_modes.h"
 #include "sqlite/vfs.h"
+
+extern const sqlite3_api_routines* sqlite3_api;  // which lies in the SQLite that we serve
 
 namespace wharf::sqlite {
 namespace {
@@ -78,7 +81,7 @@ void prepare(const auto& find) {
 template <class Name, class... Rest>
 int open_for(const void* return_address, const char* function, Name path, sqlite3** connection,
              Rest... rest) {
-  const Library caller(return_address);
+  const Library caller(is_trying_flags() ? sqlite3_api : return_address);
   auto* const real = reinterpret_cast<int (*)(Name, sqlite3**, Rest...)>(caller.find(function));
   if (real == nullptr) {
     std::fprintf(stderr, "wharf: cannot find the SQLite behind %s; load wharf.so as an extension\n",
@@ -86,7 +89,7 @@ int open_for(const void* return_address, const char* function, Name path, sqlite
     *connection = nullptr;
     return SQLITE_CANTOPEN;
   }
-  prepare([&](const char* name) { return caller.find(name); });
+  if (!is_trying_flags()) prepare([&](const char* name) { return caller.find(name); });
   return real(path, connection, rest...);
 }
 

@@ -110,6 +110,31 @@ TEST_F(Faults, AFailedCommitIsReportedAndLeavesNothingInSqlitesCache) {
   }
 }
 
+// The plain file rolls back first, and deletes the super-journal. The query keeps the lock, so the cache is not checked.
+TEST_F(Faults, AFailedCommitBesideAPlainFileIsNotSeenDuringAQuery) {
+  Child child([&] {
+    signal(SIGXFSZ, SIG_IGN);
+    SqlConnection sql(dir_.file("main"));
+    sql.run("attach 'file:" + dir_.file("plain") + "?vfs=unix' as plain; attach '" + dir_.file() + "' as ours");
+    sql.run("pragma plain.page_size = 512; create table plain.u(n); update t set n = 1");
+    sqlite3_stmt* query = nullptr;
+    sqlite3_prepare_v2(sql.get(), "select n from t", -1, &query, nullptr);
+    EXPECT_EQ(sqlite3_step(query), SQLITE_ROW);
+    {
+      const FailingWrites failing;
+      const rlimit room_for_plain_file{4000, RLIM_INFINITY};
+      setrlimit(RLIMIT_FSIZE, &room_for_plain_file);
+      EXPECT_NE(code_of(sql, "begin; update t set n = 2; insert into u values(1); commit"), SQLITE_OK);
+    }
+    EXPECT_NE(code_of(sql, "select sum(n) from t"), SQLITE_OK);
+    sqlite3_finalize(query);
+    EXPECT_EQ(sql.number("select count(*) from u"), 0);
+    sql.run("update t set n = 3");
+    EXPECT_EQ(sum(), 3000);
+  });
+  EXPECT_TRUE(child.succeeds());
+}
+
 // Snapshots see only durable commits, so a row that one lacks could still be lost.
 TEST_F(Faults, WhatATransactionSawIsDurableHoweverItEnds) {
   const std::jthread counter([&](const std::stop_token& stop) {

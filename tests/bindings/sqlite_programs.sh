@@ -21,6 +21,7 @@ loading() {
   same "$("$wharf" tables new.db)" sqlite.pages
   refused 2 'no such table: t. This file holds a SQLite database' "$wharf" sql new.db 'select * from t'
   preloaded /usr/bin/python3 -c "import sqlite3; sqlite3.connect('new.db').executescript('delete from t where id > 5')"
+  preloaded /usr/bin/python3 -c "import sqlite3; sqlite3.connect(':memory:').executescript('attach [new.db] as a; select * from t')"
   same "$(sqlite3 :memory: ".load $extension" '.open file:new.db?vfs=wharf' 'select count(*) from t')" 5
   same "$(sqlite3 :memory: ".load $extension sqlite3_wharf_default" '.open new.db' .vfsname)" wharf
   same "$(sqlite3 :memory: ".load $extension" '.open plain.db' "$fill" .vfsname)" unix
