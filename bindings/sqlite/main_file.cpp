@@ -24,7 +24,7 @@ MainFile::MainFile(const char* path, int flags, const sqlite3_file* file)
       read_only_((flags & SQLITE_OPEN_READONLY) != 0),
       handle_(path, read_only_, (flags & SQLITE_OPEN_CREATE) != 0),
       file_(path_),
- modes_(path, file) {
+      modes_(path, file) {
   const bool never_locks = sqlite3_uri_boolean(path, "immutable", 0) != 0;
   if (never_locks) file_.open(snapshot_.emplace(handle_.database().snapshot()));
 }
@@ -90,9 +90,9 @@ int MainFile::lock(int level) {
   int code = SQLITE_OK;
   if (level_ == SQLITE_LOCK_NONE) code = begin();
   if (code == SQLITE_OK && level_ <= SQLITE_LOCK_SHARED && level > SQLITE_LOCK_SHARED) {
- code = reserve();
- if (code == SQLITE_OK) modes_.note_write_lock();
-}
+    code = reserve();
+    if (code == SQLITE_OK) modes_.note_write_lock();
+  }
   if (code == SQLITE_OK) level_ = std::max(level_, level);
   return code;
 }

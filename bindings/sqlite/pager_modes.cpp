@@ -36,17 +36,21 @@ PagerFlags* pager_of(const char* path) {
 // Tries each flag on a database in memory. Every pager lies at the same distance before its file.
 bool flags_work(uintptr_t distance) {
   // The assertions of a debugging build know that a sealed file is not temporary.
-  if (distance > pager_bytes_max || (sqlite3_compileoption_used != nullptr && sqlite3_compileoption_used("DEBUG") != 0))
+  if (distance > pager_bytes_max ||
+      (sqlite3_compileoption_used != nullptr && sqlite3_compileoption_used("DEBUG") != 0))
     return false;
   sqlite3* opened = nullptr;
-  const int code = sqlite3_open_v2(":memory:", &opened, SQLITE_OPEN_READWRITE | SQLITE_OPEN_PRIVATECACHE, "unix");
+  const int code =
+      sqlite3_open_v2(":memory:", &opened, SQLITE_OPEN_READWRITE | SQLITE_OPEN_PRIVATECACHE, "unix");
   const std::unique_ptr<sqlite3, int (*)(sqlite3*)> trial(opened, sqlite3_close);
   char* file = nullptr;
-  if (code != SQLITE_OK || sqlite3_file_control(opened, "main", SQLITE_FCNTL_FILE_POINTER, static_cast<void*>(&file)) != SQLITE_OK)
+  if (code != SQLITE_OK ||
+      sqlite3_file_control(opened, "main", SQLITE_FCNTL_FILE_POINTER, static_cast<void*>(&file)) != SQLITE_OK)
     return false;
   PagerFlags& flags = *reinterpret_cast<PagerFlags*>(file - distance);
-  if (flags.vfs != sqlite3_vfs_find("unix") || flags.journal_mode != journal_memory || flags.is_temporary != 1 ||
-      flags.is_in_memory != 1 || flags.lock != SQLITE_LOCK_EXCLUSIVE || flags.has_counted_change != 1)
+  if (flags.vfs != sqlite3_vfs_find("unix") || flags.journal_mode != journal_memory ||
+      flags.is_temporary != 1 || flags.is_in_memory != 1 || flags.lock != SQLITE_LOCK_EXCLUSIVE ||
+      flags.has_counted_change != 1)
     return false;
   sqlite3_exec(opened, "pragma journal_mode = off; pragma locking_mode = normal", nullptr, nullptr, nullptr);
   if (flags.journal_mode != journal_off || flags.is_exclusive != 1) return false;
@@ -86,7 +90,8 @@ void PagerModes::note_connection() {
 void PagerModes::note_foreign_main() {
   if (try_watch()) return;
   throw Error(Errc::invalid_argument,
-              std::string(path_) + ": with this build of SQLite, it can be attached only to a main database that is on Wharf");
+              std::string(path_) +
+                  ": with this build of SQLite, it can be attached only to a main database that is on Wharf");
 }
 
 void PagerModes::apply() {
@@ -120,7 +125,8 @@ void PagerModes::check_journal() {
   const std::lock_guard lock(mutex_);
   if (flags_ == nullptr || flags_->journal_mode != journal_off) return;
   throw Error(Errc::invalid_argument,
-              std::string(path_) + ": journal_mode=OFF was set inside this transaction, so nothing was stored; run it again");
+              std::string(path_) +
+                  ": journal_mode=OFF was set inside this transaction, so nothing was stored; run it again");
 }
 
 }  // namespace wharf::sqlite

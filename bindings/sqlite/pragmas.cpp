@@ -31,7 +31,9 @@ int Pragmas::answer(sqlite3* connection, char** words) {
   if (is_word(name, "journal_mode")) {
     // Programs ask for these two by habit, and some check the answer. Savepoints need the journal that OFF would drop.
     if (value != nullptr)
-      pretended_journal_mode_ = abbreviates(value, "wal") ? "wal" : abbreviates(value, "off") ? "off" : nullptr;
+      pretended_journal_mode_ = abbreviates(value, "wal")   ? "wal"
+                                : abbreviates(value, "off") ? "off"
+                                                            : nullptr;
     answer = pretended_journal_mode_;
   } else if (is_word(name, "locking_mode") && is_word(value, "exclusive")) {
     answer = "normal";

@@ -27,9 +27,10 @@ sqlite3_vfs wharf_vfs;
 bool is_sqlite_file(const char* path, sqlite3_file* file) {
   if (access(path, R_OK) != 0) return false;
   std::array<char, sqlite_magic.size()> start{};
-  const bool was_read = system_vfs->xOpen(system_vfs, path, file, SQLITE_OPEN_MAIN_DB | SQLITE_OPEN_READONLY | SQLITE_OPEN_URI,
-                                          nullptr) == SQLITE_OK &&
-                        file->pMethods->xRead(file, start.data(), start.size(), 0) == SQLITE_OK;
+  const bool was_read =
+      system_vfs->xOpen(system_vfs, path, file, SQLITE_OPEN_MAIN_DB | SQLITE_OPEN_READONLY | SQLITE_OPEN_URI,
+                        nullptr) == SQLITE_OK &&
+      file->pMethods->xRead(file, start.data(), start.size(), 0) == SQLITE_OK;
   if (file->pMethods != nullptr) file->pMethods->xClose(file);
   file->pMethods = nullptr;
   return was_read && start == sqlite_magic;

@@ -20,4 +20,4 @@ In one run on 20,000 rows and a busy machine, such a file's joins and single rea
 
 **A fault of that fix,** which another model found before the release: the pragma also ran in a commit. After a rollback to a savepoint it read the schemas there, which lost the commit or crashed. It now runs only at a lock, while no file has a transaction. Test: `…ACommitToAttachedFilesSurvivesARollbackToASavepoint`, which fails without that.
 
-**Left open.** A file that has only ever been locked after another file keeps its cache, and so has those three ways round.
+0.7.1 [replaced these guards](pragmas-reached-attached-files.md), and closed the ways round them.

@@ -8,6 +8,4 @@ A tester, which is a model, found this before 0.7.0 was released. Threads with a
 
 **Test.** `sqlite.Neighbours.AFileInASharedCacheNeverWaitsForAnotherFilesMutex`. It fails without the fix.
 
-**Left open.** Such a file has no guard, so exclusive locking on a main database that is not on Wharf keeps its snapshot. No callback is a safe place for the pragma. To refuse all such files would stop programs that never set that mode.
-
-`journal_mode=OFF` on such a main database also reaches an attached file, which then keeps half of a failed statement, as SQLite's own files do. The file hears nothing of it, and the mode cannot be told from `MEMORY` without a pragma that reads the schema.
+0.7.1 [replaced these guards](pragmas-reached-attached-files.md), and closed the ways round them.

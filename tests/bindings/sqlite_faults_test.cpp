@@ -115,7 +115,8 @@ TEST_F(Faults, AFailedCommitBesideAPlainFileIsNotSeenDuringAQuery) {
   Child child([&] {
     signal(SIGXFSZ, SIG_IGN);
     SqlConnection sql(dir_.file("main"));
-    sql.run("attach 'file:" + dir_.file("plain") + "?vfs=unix' as plain; attach '" + dir_.file() + "' as ours");
+    sql.run("attach 'file:" + dir_.file("plain") + "?vfs=unix' as plain; attach '" + dir_.file() +
+            "' as ours");
     sql.run("pragma plain.page_size = 512; create table plain.u(n); update t set n = 1");
     sqlite3_stmt* query = nullptr;
     sqlite3_prepare_v2(sql.get(), "select n from t", -1, &query, nullptr);

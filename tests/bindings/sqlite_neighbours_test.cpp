@@ -105,7 +105,8 @@ TEST_F(Neighbours, ExclusiveLockingThatWasSetBackGivesNoOldRows) {
 TEST_F(Neighbours, ExclusiveLockingMissesAFileThatWasOnlyEverLockedAfterAnother) {
   SqlConnection sql(":memory:", "unix");
   sql.run("attach 'file:" + dir_.file() + "?vfs=wharf' as ours");
-  sql.run("begin; select * from main.sqlite_master; select n from t; pragma locking_mode = exclusive; commit");
+  sql.run(
+      "begin; select * from main.sqlite_master; select n from t; pragma locking_mode = exclusive; commit");
   connect(0).run("pragma user_version = 7");
   EXPECT_EQ(sql.number("pragma ours.user_version"), 7);
 }
@@ -124,7 +125,6 @@ TEST_F(Neighbours, ExclusiveLockingMissesASharedCache) {
   }
 }
 
-// Release 0.6 trusts its cache by that counter.
 TEST_F(Neighbours, CommitsToAnAttachedFileDuringAQueryAreStoredAndCounted) {
   const auto counter = [&] {
     const SqlConnection reader = connect();
