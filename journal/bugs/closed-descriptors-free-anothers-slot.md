@@ -12,7 +12,14 @@ That left a handle that is paused between its look and its store. Wherever there
 Without `/proc`, it now also sees that its descriptor is still open, and otherwise stores nothing. That costs such a handle two more system calls for each snapshot.
 `Place.OnAnOverlayAHandleWhoseDescriptorsWereClosedStoresToItsSlotOnlyIfItStillLooksAlive` shows both.
 
-**Left:** an overlay, no `/proc`, no thread at the door, and descriptors that one thread closes while another is between that look and its store. No look can cure that, and nothing there can keep a lock that the program closes, short of another thread.
+That left an overlay with no `/proc` and no thread at the door, where one thread closes the descriptors while another is between that look and its store. No look can cure that, so the lock must last:
+
+| the handle | now | test |
+|---|---|---|
+| uses no socket | Nobody else has its description of the memory, and its mapping keeps that. So it locks its byte there too, where 0.7.0 also looks | `Place.OnAnOverlayWithNoProcAndNoSocketAHandleWhoseDescriptorsWereClosedKeepsItsSlots` |
+| uses the socket, but has no thread with descriptors of its own | All members share that description, so a lock in it shows nothing. The open is refused, and names the cures | `Place.OnAnOverlayAnOpenIsRefusedIfNothingButItsDescriptorsWouldKeepItsLocks` |
+
+That refusal is the cost. As with `/proc`, the lock is secured at the end of the open, before any transaction.
 
 The same tester found that wider buffers for deferred commits ([bugs/slow-updates-starve.md](slow-updates-starve.md)) could fill a small disk with `db-shm`. They are now widened only while all
 buffers together are under an eighth of the log's cap.

@@ -47,6 +47,10 @@ class Handover {
   void try_answer() noexcept;
   void stop_answering() noexcept;
   bool is_answering() const { return is_answering_.load() != 0; }
+  bool shares_description() const { return uses_socket_; }  // of the memory, with other handles
+  bool locks_are_kept() const {
+    return locks_are_kept_.load() != 0;
+  }  // on the main file, if its descriptor is closed
   bool should_answer() const { return uses_socket_ && !is_answering(); }
   bool came_without_socket() const { return came_without_socket_; }  // so it hears no knock before `tend`
   // For attach/parking.h. The first adds a member's byte to those locks. After the second, the handle may drop its two.
@@ -65,7 +69,7 @@ class Handover {
   // For a new snapshot. Errc::io if the program has closed the handle's descriptors, and nothing has kept its locks.
   // A later session could not tell it so. This makes a system call only on an overlay, and with no thread at the door.
   void check_has_locks() const {
-    if (locks_are_kept_.load() == 0) main_.status();
+    if (!locks_are_kept()) main_.status();
   }
 
  private:

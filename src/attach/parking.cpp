@@ -2,6 +2,7 @@
 
 #include <mutex>
 
+#include "base/fail.h"
 #include "base/hooks.h"
 
 namespace wharf {
@@ -9,7 +10,7 @@ namespace wharf {
 using platform::File;
 using platform::LockKind;
 
-void Parking::park(const Region& region) noexcept {
+void Parking::park(const Region& region) {
   const std::lock_guard lock(mutex_);
   voucher_ = region.incarnation();
   if (sometimes("open.keeps_locks_in_descriptor")) return;
@@ -17,6 +18,7 @@ void Parking::park(const Region& region) noexcept {
   files_.errors().attempt("lock.share", [&] { mapping_lost_lock = !park_incarnation(region); });
   if (voucher_ == region.incarnation()) region.doubt_own_lock(check_has_locks_);
   if (mapping_lost_lock) return reached("open.mapping_lost_lock");
+  if (!incarnation_ && files_.main().file_system() == platform::FileSystemKind::overlay) secure_incarnation();
   files_.errors().attempt("lock.share", [&] { place_ = park_the_rest(region); });
   if (place_ == Place::own) return;
   reached("open.parked");
@@ -42,6 +44,19 @@ bool Parking::park_incarnation(const Region& region) {
   files_.main().unlock(Region::lock_byte(std::exchange(voucher_, first)), 1);
   reached("open.parked_incarnation");
   return true;
+}
+
+// An overlay's mappings keep no lock. If one thread closed all descriptors, others would take this handle's slots while
+// another thread was about to store to one. The Region's own mapping keeps a lock on the memory, but that shows this
+// handle's life only in a description that no other has.
+void Parking::secure_incarnation() const {
+  if (handover_.locks_are_kept() ||
+      (!handover_.shares_description() &&
+       handover_.memory().try_lock(Region::lock_byte(voucher_), 1, LockKind::shared)))
+    return;
+  fail(Errc::io, files_.path(),
+       "is on an overlay, where its locks need /proc or a thread with its own descriptors; ",
+       "mount /proc, raise the limits on threads and open files, or turn Options::use_socket off");
 }
 
 Parking::Place Parking::park_the_rest(const Region& region) {

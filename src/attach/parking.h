@@ -26,15 +26,17 @@ class Parking {
   Parking(const FileSet& files, const Membership& membership, Handover& handover)
       : files_(files), membership_(membership), handover_(handover) {}
 
-  void park(const Region& region) noexcept;  // for a user. What cannot be moved stays as it is
-  void unpark();                             // but for the incarnation's
-  void stop_answering() noexcept;            // at the door, whose thread may have had some
+  // For a user. What cannot be moved stays as it is. Errc::io if only a descriptor would keep the incarnation's lock.
+  void park(const Region& region);
+  void unpark();                   // but for the incarnation's
+  void stop_answering() noexcept;  // at the door, whose thread may have had some
   void let_go() noexcept;
 
  private:
   enum class Place { own, mapping, door, borrowed };
 
   bool park_incarnation(const Region& region);
+  void secure_incarnation() const;
   Place park_the_rest(const Region& region);
   bool try_leave_to_mapping(Incarnation own);
 

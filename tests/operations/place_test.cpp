@@ -7,6 +7,7 @@
 #include <sys/mount.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/xattr.h>
 #include <unistd.h>
 
@@ -15,6 +16,7 @@
 #include "base/fail.h"
 #include "operations/fixture.h"
 #include "pager/pager.h"
+#include "platform/call_filter.h"
 
 namespace wharf::test {
 namespace {
@@ -158,6 +160,45 @@ TEST_F(Place, OnAnOverlayAHandleWhoseDescriptorsWereClosedStoresToItsSlotOnlyIfI
                   EXPECT_EQ(slot.owner.load() == 0, has_proc);
                 }).succeeds());
   }
+}
+
+TEST_F(Place, OnAnOverlayWithNoProcAndNoSocketAHandleWhoseDescriptorsWereClosedKeepsItsSlots) {
+  if (!may_mount()) GTEST_SKIP() << "mounts are not permitted here";
+  const std::string top = directory("top"), path = top + "/merged/db";
+  EXPECT_TRUE(Child([&] {
+                mount_overlay_in(top);
+                Child daemon([&] {
+                  instrumented::always_choose("open.keeps_incarnation_on_main");
+                  const Database database = Database::open(path, {.use_socket = false});
+                  raise(SIGSTOP);
+                  closefrom(STDERR_FILENO + 1);
+                  raise(SIGSTOP);
+                  _exit(0);
+                });
+                ASSERT_TRUE(daemon.stops());
+                const Pager pager(path, {.use_socket = false});
+                const Region& region = pager.log().region();
+                const Incarnation daemons = region.incarnation() - 1;
+                daemon.resume();
+                ASSERT_TRUE(daemon.stops());
+                EXPECT_TRUE(region.alive(daemons));
+                daemon.resume();
+                EXPECT_TRUE(daemon.succeeds());
+                EXPECT_TRUE(eventually([&] { return !region.alive(daemons); }));
+              }).succeeds());
+}
+
+TEST_F(Place, OnAnOverlayAnOpenIsRefusedIfNothingButItsDescriptorsWouldKeepItsLocks) {
+  if (!may_mount()) GTEST_SKIP() << "mounts are not permitted here";
+  const std::string top = directory("top"), path = top + "/merged/db";
+  EXPECT_TRUE(Child([&] {
+                mount_overlay_in(top);
+                ASSERT_TRUE(filter_calls({SYS_close_range}, SECCOMP_RET_ERRNO | ENOSYS));
+                commit(open(path), "with proc");
+                instrumented::always_choose("open.keeps_incarnation_on_main");
+                EXPECT_THAT([&] { open(path); }, FailsWith(Errc::io, "/proc"));
+                commit(Database::open(path, {.use_socket = false}), "with no socket");
+              }).succeeds());
 }
 
 TEST_F(Place, OnAnOverlayAHandleWhoseDescriptorsWereClosedReadsNothingStale) {
