@@ -12,8 +12,7 @@ The manual said that a set-group-id directory helps in such a namespace. It cann
 
 **Cost.** While such a process commits, unmapped teammates cannot open the database, as was already so if it had opened first.
 
-**Left.** A process there that does not own the log can neither see the change nor narrow the log. The change then waits for a process of the log's owner, or for the last close.
-Refusing its commits would shut out every container that joins another user's database.
+That left a process there that does not own the log, which can neither see the change nor narrow the log.
 
 ## Tried for a process that does not own the log
 
@@ -25,4 +24,21 @@ A tester, which is a model, then showed commits that were refused for good with 
 | a few seconds of plain load | `statx` can come between a write's two stores of the times | Wait for the inode's lock, and look again. This was written, and not run |
 | `tar --atime-preserve`, `touch -a`, any `setxattr`, or a link that is made and removed | They leave the same gap as a `chgrp` | None |
 
-A backup that stops a service is worse than this leak, so it was taken out (`rights/sandbox-misses-a-chgrp-beside-a-teammates-log`).
+A backup that stops a service is worse than this leak, so it was taken out.
+
+## The fix for such a process
+
+A `chgrp` to the same unmapped group and one to another leave the same view inside: group 65534, and a new time of change, which the next write hides. So a process there must refuse after both, or leak after the second.
+Since it cannot be sure to see that time, it must refuse whenever the log is another user's and gives an unmapped id more than all are sure to have. It now does, from its first commit on, so no backup or load sets the refusal off.
+A recovery there leaves such a log for one of its own.
+
+**Tests.** `PlantedInASandbox.NoCommitGoesTo*` and `PlantedInASandbox.ARecoveryLeavesSuchALogForOneThatTakesCommits`.
+
+**Cost.** A container that reaches a database through an unmapped group, or beside unmapped users in its access list, cannot commit in a session that another user began. The opposite order already shut those users out.
+Network and FUSE mounts, which need an option, are not checked: they may show one unmapped owner for every file, so that no commit would ever pass.
+
+## Why a set-group-id directory cannot help
+
+Take a directory of the unmapped group A, and a main file of mode 660 whose group is A in one case, and the unmapped group B in the other. Its owner's process inside sees 65534 for all of them, and its new log gets group A.
+To let A in, as the manual of 0.6 promised for the first case, gives the rows to A in the second, where A may not read the main file. So that sentence contradicted rule 2.
+`PlantedInASandbox.ASetGroupIdDirectoryDoesNotOpenTheLogToItsGroup` is the second case. For a file system with no access lists, the sentence is true and still in the manual.

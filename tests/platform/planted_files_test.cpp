@@ -215,8 +215,9 @@ class PlantedInASandbox : public Planted {
            set("setgroups", "deny") && set("gid_map", own);
   }
   bool bob_reads_log_after(const std::function<void()>& outside,
-                           const std::function<void(const Database&)>& inside) const {
-    const auto service = holder(alice);
+                           const std::function<void(const Database&)>& inside,
+                           uid_t first_opener = alice) const {
+    const auto service = holder(first_opener);
     Child sandbox([&] {
       ASSERT_TRUE(try_enter());
       const Database database = open();
@@ -235,6 +236,49 @@ class PlantedInASandbox : public Planted {
 
 TEST_F(PlantedInASandbox, ACommitAfterAChangeOfGroupIsClosedToTheOldGroup) {
   EXPECT_FALSE(bob_reads_log_after([&] { give(path_, alice, eve, 0660); }, commit));
+}
+
+void expect_to_read_but_not_commit(const Database& database) {
+  EXPECT_THAT(Database(database).snapshot().table_names(), testing::Contains("t"));
+  const auto commit_secret = [&] { put_rows(database, "t", {{"key", "a secret"}}); };
+  EXPECT_THAT(commit_secret, FailsWith(Errc::read_only, "user namespace"));
+}
+
+TEST_F(PlantedInASandbox, NoCommitGoesToATeammatesLogThatIsOpenToAnUnmappedGroup) {
+  bob_reads_log_after([&] { give(path_, alice, eve, 0660); }, expect_to_read_but_not_commit, bob);
+  EXPECT_EQ(read_file(log_).find("a secret"), std::string::npos);
+}
+
+TEST_F(PlantedInASandbox, ARecoveryLeavesSuchALogForOneThatTakesCommits) {
+  give(dir_.path(), 0, 0, 0777);
+  give(path_, bob, team, 0660);
+  holder(bob)->kill();
+  EXPECT_TRUE(Child([&] { try_enter() ? commit(open()) : _exit(1); }).succeeds());
+}
+
+TEST_F(PlantedInASandbox, NoCommitGoesToTheLogOfAnUnmappedUserWhoMayHaveBeenShutOut) {
+  give(path_, alice, alice, 0600);
+  if (!list_too(path_, 0, {ACL_USER, 6, bob})) GTEST_SKIP() << "there are no access lists here";
+  bob_reads_log_after([&] { list_too(path_, 0, {ACL_USER, 6, eve}); }, expect_to_read_but_not_commit, bob);
+}
+
+TEST_F(PlantedInASandbox, ATeammatesLogTakesCommitsIfAllMayWriteTheDatabase) {
+  give(path_, alice, team, 0666);
+  EXPECT_TRUE(bob_reads_log_after([] {}, commit, bob));
+}
+
+// From inside, the directory's group looks like the main file's.
+TEST_F(PlantedInASandbox, ASetGroupIdDirectoryDoesNotOpenTheLogToItsGroup) {
+  give(dir_.path(), alice, team, 02775);
+  give(path_, alice, eve, 0660);
+  const auto sandbox = idle_child([&](const auto& idle) {
+    ASSERT_TRUE(try_enter());
+    const Database database = open();
+    commit(database);
+    idle();
+  });
+  ASSERT_TRUE(fs::exists(log_));
+  as(bob, [&] { EXPECT_NE(access(log_.c_str(), R_OK), 0); });
 }
 
 TEST_F(PlantedInASandbox, AReaderLeavesTheLogsListAlone) {

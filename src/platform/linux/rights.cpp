@@ -384,6 +384,20 @@ bool File::is_private_like(const File& model) const {
   return rights_beyond(wanted, own) == 0 && !shuts_out(wanted, own.uid);
 }
 
+// An unmapped id may be anyone's. A server may show one owner and mode for all files, and go by other rules.
+bool File::may_be_open_to_unmapped(const File& model) const {
+  const int file = checked_descriptor();
+  const Rights wanted = least_rights_of(model.checked_descriptor()), own = rights_of(file);
+  const bool knows_owner = owner_is_mapped(file, own);
+  if (knows_owner && own.uid == geteuid()) return false;
+  const uint16_t granted = names_unmapped(own.list)     ? read_write
+                           : group_is_mapped(file, own) ? 0
+                                                        : own.list.at(the_group);
+  return ((granted & ~least_rights_of_unnamed(wanted.list)) != 0 ||
+          (!knows_owner && shuts_out(wanted, no_id))) &&
+         file_system() != FileSystemKind::network;
+}
+
 // If the model is this user's own, the kernel has answered already, by opening the file.
 bool File::is_open_to_users_of(const File& model, Access access) const {
   const Rights theirs = rights_of(model.checked_descriptor()), own = rights_of(checked_descriptor());
