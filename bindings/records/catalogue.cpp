@@ -3,6 +3,8 @@
 #include <random>
 #include <utility>
 
+#include "records/rows.h"
+
 namespace wharf::records {
 namespace {
 
@@ -43,8 +45,14 @@ Layout locate(Snapshot& snapshot, const Schema& schema) {
          Errc::corrupt);
   };
   Layout layout{schema, table(rows_table_name(schema))};
-  for (const Index& index : schema.indexes)
-    layout.index_tables.push_back(table(index_table_name(schema, index)));
+  for (Index& index : layout.indexes) {
+    const Table entries = table(index_table_name(schema, index));
+    if (index.ready && snapshot.peek(entries, progress_key)) {
+      index.ready = false;
+      layout.salvaged.insert(layout.index_tables.size());
+    }
+    layout.index_tables.push_back(entries);
+  }
   return layout;
 }
 

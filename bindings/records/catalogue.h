@@ -3,6 +3,7 @@
 #pragma once
 
 #include <atomic>
+#include <set>
 
 #include "records/schema.h"
 
@@ -17,6 +18,7 @@ std::string index_table_name(const Schema& schema, const Index& index);
 struct Layout : Schema {
   Table rows;
   std::vector<Table> index_tables;
+  std::set<size_t> salvaged;  // the indexes that were ready until a salvage doubted them
 };
 
 Schema decode_schema(std::string_view name, Bytes row);

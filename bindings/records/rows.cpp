@@ -56,6 +56,12 @@ void add_entry(Transaction& transaction, const Layout& layout, size_t place, con
 // An index that is not ready may never be, so it refuses no write. Its build starts again, and so meets this record.
 void add_entry_of_write(Transaction& transaction, const Layout& layout, size_t place, const Entry& entry) {
   const bool is_ready = layout.indexes[place].ready;
+  if (!entry.value.empty() && layout.salvaged.contains(place)) {
+    fail(layout,
+         "a salvage may have lost part of an index; define \"unique" +
+             column_list(layout, layout.indexes[place].columns) + "\" again",
+         Errc::corrupt);
+  }
   try {
     if (is_ready || entry.key.size() <= limits::key_bytes_max)
       return add_entry(transaction, layout, place, entry);

@@ -13,7 +13,7 @@ struct Stored {
 };
 
 // An index that is being built keeps the key of the next record to enter in its own table, under this key, which no
-// entry has. Whoever defines the index next goes on from there.
+// entry has. Whoever defines the index next goes on from there. An empty value, which a salvage may leave, starts it afresh.
 inline constexpr Bytes progress_key;
 
 double unix_seconds();

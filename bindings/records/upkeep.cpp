@@ -14,7 +14,9 @@ constexpr Bytes past_every_record = "\xFF";
 
 void build_some(Transaction& transaction, const Layout& layout, size_t index) {
   const Table table = layout.index_tables[index];
-  Cursor cursor = transaction.scan(layout.rows, {transaction.get(table, progress_key).value_or("")});
+  const std::optional<std::string> next = transaction.get(table, progress_key);
+  if (next == "") transaction.erase(table, Range{});
+  Cursor cursor = transaction.scan(layout.rows, {next.value_or("")});
   size_t records = 0, bytes = 0;
   for (const auto [key, row] : cursor) {
     if (++records > batch_records_max || bytes > batch_bytes_max)

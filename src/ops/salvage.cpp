@@ -119,6 +119,7 @@ class Salvage {
     for (const std::string& doubt : doubts_) report_.losses.push_back({{}, {}, doubt});
     // A lost commit or layer may have changed any row, and a lost table's record may come from a free page.
     if (!doubts_.empty() || !layers_known || !(catalogue_whole_ || others_known)) list_every_table();
+    mark_doubtful_indexes();
     if (erased_copies_) compact(output_.flush(), {.pace = {.bytes_per_second = 0}});
     count_rows();
     return std::move(report_);
@@ -148,6 +149,27 @@ class Salvage {
     for (const std::string& name : unlisted)
       report_.losses.push_back(
           {name, {}, "nothing vouches for these rows, so they may be out of date, missing or wrong"});
+  }
+
+  // The tables of records are "records/NAME", and "records/NAME/INDEX" for each index. An index that has the empty key counts as
+  // one to be built again (bindings/records/rows.h).
+  void mark_doubtful_indexes() {
+    const std::string definitions = "records/";
+    const auto is_listed = [&](const std::string& name) {
+      return std::ranges::any_of(report_.losses,
+                                 [&](const Loss& loss) { return loss.table.value_or(name) == name; });
+    };
+    const auto is_defined = [&](const std::string& records) {
+      Snapshot copy = output_.flush().snapshot();
+      const std::optional<Table> table = copy.find_table(definitions);
+      return table && copy.peek(*table, records.substr(definitions.size()));
+    };
+    for (const auto& [id, index] : tables_) {
+      if (!index.name.starts_with(definitions)) continue;
+      const std::string records = index.name.substr(0, index.name.find('/', definitions.size()));
+      if (records != index.name && (is_listed(records) || is_listed(index.name)) && is_defined(records))
+        output_.take(0).put(index.table, "", "");
+    }
   }
 
   Destination create(const std::string& name) {

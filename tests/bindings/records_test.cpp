@@ -5,12 +5,15 @@
 #include <gtest/gtest.h>
 
 #include <cmath>
+#include <fstream>
 #include <list>
 #include <map>
 #include <random>
+#include <sstream>
 
 #include "support/child.h"
 #include "support/temp_dir.h"
+#include "wharf/operations.h"
 #include "wharf/wharf_records_c.h"
 
 namespace wharf::records {
@@ -367,6 +370,38 @@ TEST_F(RecordTables, CReadsAndWritesTheSameRecords) {
   wharf_records_close(ships);
   EXPECT_EQ(wharf_close(handle), WHARF_OK);
   EXPECT_EQ(find(same, {.order_by = "weight", .limit = 1}), (std::vector<Values>{{2, Null(), 1.5}}));
+}
+
+TEST_F(RecordTables, AnIndexThatASalvageDoubtsIsBuiltAgain) {
+  const std::string definition = "id integer primary key, name text unique, note text";
+  const auto name_of = [](int64_t id) {
+    return std::to_string(10'000 + id) + (id == 500 ? "........NAME" : "");
+  };
+  const Records records = define(definition);
+  db.update([&](Transaction& transaction) {
+    for (int64_t id = 0; id < 1000; ++id)
+      records.insert(transaction, {{"id", id}, {"name", name_of(id)}, {"note", id == 500 ? "NOTE"s : ""s}});
+  });
+  db.close();
+  // The first is only in a page of the index, and the second only in one of the records.
+  for (const std::string& mark : {"NAME\0\1"s, "NOTE"s}) {
+    const test::TempDir other;
+    std::string bytes = (std::ostringstream() << std::ifstream(dir.file()).rdbuf()).str();
+    for (size_t at = 0; (at = bytes.find(mark, at)) != std::string::npos;) bytes[at] = '?';
+    std::ofstream(other.file()) << bytes;
+    ASSERT_FALSE(salvage(other.file(), other.file("copy")).losses.empty());
+    db = Database::open(other.file("copy"));
+    const Records saved = define("note text");
+    const std::vector<Values> all = find(saved);
+    EXPECT_THAT([&] { find(saved, {.where = {{"name", all[0][1]}}}); }, testing::Throws<Error>());
+    EXPECT_THAT([&] { insert(saved, {{"name", all[0][1]}}); }, FailsWith(Errc::corrupt, "unique(name)"));
+    define(definition);
+    for (const Values& record : all)
+      ASSERT_THAT(find(saved, {.where = {{"name", record[1]}}}), testing::ElementsAre(record));
+    EXPECT_THAT([&] { insert(saved, {{"name", all[0][1]}}); }, FailsWith(Errc::constraint, "same (name)"));
+    EXPECT_EQ(stored().size(), 1 + 2 * all.size());
+    db.close();
+  }
 }
 
 }  // namespace

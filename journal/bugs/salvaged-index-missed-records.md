@@ -1,0 +1,12 @@
+# A salvaged index missed records
+
+A tester, which is a model, found this in 0.7.0. A salvage lost one page of a unique index, and said so. In the copy, searches missed 287 of 5,000 records, and a duplicate was stored.
+
+**Cause.** The copy's definition still called the index ready.
+
+**Fix.** If a loss may concern an index or its records, the salvage puts the mark of an unfinished build into that index. Queries that need it then fail, and so do writes that a unique one would have to judge. The next definition that names it empties it and builds it again.
+The entries stay until then, so a program of 0.7.0 is no worse off on such a copy.
+
+**Test.** `records.RecordTables.AnIndexThatASalvageDoubtsIsBuiltAgain`, which fails without the fix.
+
+**Cost.** One read for each index when a process first meets a schema.
