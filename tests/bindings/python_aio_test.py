@@ -135,6 +135,22 @@ class Aio(unittest.IsolatedAsyncioTestCase):
             subprocess.run([os.environ["SET_ROLE"], self.path, "back"], check=True)
             await db.update(bodies[0])
 
+    async def test_reads_do_not_wait_for_the_timeout_after_a_cancelled_update(self) -> None:
+        subprocess.run([os.environ["SET_ROLE"], self.path, "unheard"], check=True)
+        is_ordered = threading.Event()
+        calls = self.put(b"k"), self.db.update(lambda txn: is_ordered.set())
+        tasks = [await self.start(call) for call in calls]
+        is_ordered.wait(120)
+        tasks[0].cancel()
+        await asyncio.wait(tasks[:1])
+        self.assertRaisesRegex(wharf.BusyError, "cancelled commit", self.db.snapshot)
+        with mock.patch("time.sleep", side_effect=AssertionError("a second read waited")):
+            self.assertRaisesRegex(wharf.BusyError, "cancelled commit", self.db.begin)
+        subprocess.run([os.environ["SET_ROLE"], self.path, "back"], check=True)
+        await asyncio.gather(*tasks, return_exceptions=True)
+        await self.put(b"later")
+        self.assertIn(b"later", self.rows())
+
     async def test_begin_shows_no_commit_that_may_yet_be_lost(self):
         subprocess.run([os.environ["SET_ROLE"], self.path, "unheard"], check=True)
         is_ordered = threading.Event()

@@ -6,7 +6,6 @@
 """
 
 import asyncio
-import concurrent.futures
 import contextlib
 import contextvars
 import dataclasses
@@ -28,7 +27,9 @@ Change = tuple[Literal["certain", "possible"], int]
 
 _NESTING_MAX = 16  # of wait_for and task groups, each of which passes a cancellation on a turn later
 _FADING = 0.99  # of a cost that is not being measured, so that it is tried again
-_STOP_SECONDS_MAX = 10  # for a cancelled commit to notice that it is to stop
+# How long all reads together may hold up the loop for one cancelled commit.
+_STOP_SECONDS_MAX = 2  # until it notices that it is to stop
+_FLUSH_SECONDS_MAX = 1
 
 
 async def open(path: str | bytes | os.PathLike[str] | os.PathLike[bytes], **options: Any) -> "Database":
@@ -48,6 +49,7 @@ class _Commit:
 
     queued_at: float = dataclasses.field(default_factory=time.monotonic)
     is_past_body: bool = False
+    first_read_at: float | None = None  # of those since it was cancelled
     stop_request: list[None] = dataclasses.field(default_factory=list)
 
 
@@ -243,19 +245,21 @@ class Database:
             self._in_doubt.pop(job, None)
 
     def _settle_doubts(self) -> None:
-        """Makes the next read final. If a wait fails here, the engine makes that read wait or fail."""
-        if not (doubts := self._in_doubt.copy()):
-            return
-        for job, commit in doubts.items():
+        """Makes the next read final, or refuses it. After a failed flush the engine does that."""
+        for job, commit in self._in_doubt.copy().items():
             commit.stop_request.append(None)
-            if concurrent.futures.wait([job], _STOP_SECONDS_MAX).not_done:
-                raise wharf.BusyError("a cancelled commit is still under way; try again")
-        with contextlib.suppress(wharf.Error):
-            for job in doubts:
-                if job.exception() is None:
-                    self.blocking.wait(job.result()[1])
-        for job in doubts:
+            began_at = commit.first_read_at = commit.first_read_at or time.monotonic()
+            while not ((is_done := job.done()) and self._has_ended(job)):
+                if time.monotonic() - began_at > (_FLUSH_SECONDS_MAX if is_done else _STOP_SECONDS_MAX):
+                    raise wharf.BusyError("a cancelled commit is still under way; try again")
+                time.sleep(0.0002)
             self._in_doubt.pop(job, None)
+
+    def _has_ended(self, job: Future[tuple[Any, int]]) -> bool:
+        try:
+            return job.exception() is not None or self.blocking.poll(job.result()[1])
+        except wharf.Error:
+            return True
 
     def _may_be_cancelling(self) -> bool:
         """Whether a task may be passing a cancellation on. It does not look while to wait is quicker."""
