@@ -8,6 +8,7 @@
 #include <cstdlib>
 #include <thread>
 
+#include "lmdb/allocator_probe.h"
 #include "lmdb/tracked.h"
 
 extern "C" int register_at_fork(void (*before)(), void (*in_parent)(), void (*in_child)(),
@@ -53,6 +54,11 @@ void close_environments(int /*status*/, void* /*argument*/) {
   pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, nullptr);
   if (call_depth != 0 || getpid() != owning_process) return;
   if (const std::lock_guard lock(tracked().mutex); tracked().environments.empty()) return;
+  if (!can_allocate()) {
+    std::fputs("wharf: exit was called inside malloc, so commits stay in the log until the next open\n",
+               stderr);
+    return;
+  }
   ++call_depth;  // so that this thread is never stopped
   if (!try_stop_other_threads()) {
     std::fputs(

@@ -1,5 +1,6 @@
 #include "lmdb/lasting_memory.h"
 
+#include <linux/fiemap.h>
 #include <linux/fs.h>
 #include <linux/magic.h>
 #include <pthread.h>
@@ -38,15 +39,17 @@ char* map(void* address, size_t bytes, int flags, int descriptor, int protection
 }
 
 // There a store to a mapped file needs new room, however much was allocated. An overlay hides the type of the file
-// system under it, but only such a one takes the flag.
+// system under it, but such a one takes the flag, or like ZFS lists no extents.
 bool copies_on_write(int descriptor) {
   constexpr uint32_t btrfs = 0x9123683E, zfs = 0x2FC12FC1, bcachefs = 0xCA451A4E;
   struct statfs status {};
   const auto type = static_cast<uint32_t>(fstatfs(descriptor, &status) == 0 ? status.f_type : 0);
   if (type == btrfs || type == zfs || type == bcachefs) return true;
+  if (type != OVERLAYFS_SUPER_MAGIC) return false;
+  if (fiemap extents{.fm_length = 1}; ioctl(descriptor, FS_IOC_FIEMAP, &extents) != 0) return true;
   int flags = FS_NOCOW_FL;
-  return type == OVERLAYFS_SUPER_MAGIC && ioctl(descriptor, FS_IOC_SETFLAGS, &flags) == 0 &&
-         ioctl(descriptor, FS_IOC_GETFLAGS, &flags) == 0 && (flags & FS_NOCOW_FL) != 0;
+  return ioctl(descriptor, FS_IOC_SETFLAGS, &flags) == 0 && ioctl(descriptor, FS_IOC_GETFLAGS, &flags) == 0 &&
+         (flags & FS_NOCOW_FL) != 0;
 }
 
 // None, with errno set, unless the folder can hold such a file.

@@ -26,3 +26,8 @@ Never closing from a handler would leave the log after each `SIGTERM` of many da
 | 3 of 930 exits from inside `malloc` still crashed, as on 0.6.0 | Probably its path that takes no lock, which no probe can see |
 
 Cures for the first two passed their tests: to watch that thread's processor time, and to know a handler of `SIGSEGV` by its mask. But they leaned still more on the C library's insides, and left the third. So the probe was taken out.
+
+**A smaller probe, in 0.7.1.** If the exiting thread has a signal blocked, as a handler has, it allocates once under a timer of a second, whose signal jumps out. The files then stay as after a kill. It walks neither the heap nor the stack.
+A program that allocated in a loop and exited from a timer's handler hung in 121 of 200 runs before, and ended rightly in all 200 after. Test: `DropInExit.FromASignalHandlerInsideMallocEndsTheProgram`, which fails without it.
+
+**Still open:** a thread that holds another arena's lock, which the script now shows; a handler with `SA_NODEFER`; a program that never had a thread, where `malloc` takes no lock; and `WHARF_NO_SOCKET=1`, whose sandbox may kill for a timer.

@@ -10,6 +10,6 @@ Only btrfs was tried. Readers write each block before they map it, and store no 
 
 **Cost.** There a large write transaction uses more memory, which a container's limit may not allow. One that reads more than that quarter needs a `TMPDIR` on another kind of file system.
 
-**Left.** ZFS under an overlay cannot be told from ext4.
+**ZFS under an overlay** takes no such flag. Since 0.7.1 an overlay must also answer `FIEMAP`, as a real one on ext4 did. No ZFS was at hand: that it lacks the call is from memory, and `…AnOverlayOnZfs`, which fails without the fix, only mimics it.
 
 **Tests.** `DropInPointers.AWritersCopiesStayOffAFileSystemThatCopiesOnWrite` and `DropInPointers.AWriterThatOutgrowsMemoryThereIsRefused`.

@@ -2,11 +2,14 @@
 // With HAS_UPSTREAM_LMDB set, there is one that is called plain liblmdb.so.
 // With EXITS_BESIDE_FORK set, it calls exit while another thread is in fork.
 // With EXITS_INSIDE_FORK set, a signal handler calls exit while its own thread is in fork.
+// With EXITS_INSIDE_MALLOC set, it does so while the allocator is locked.
 // Usage: FOLDER FLAGS
 #include <dlfcn.h>
 #include <lmdb.h>
+#include <malloc.h>
 #include <unistd.h>
 
+#include <array>
 #include <atomic>
 #include <csignal>
 #include <filesystem>
@@ -47,6 +50,17 @@ static void exit_inside_fork() {
   _exit(fork() < 0 ? 2 : 1);
 }
 
+// malloc_stats holds that lock while it writes, so a broken pipe brings the signal just then.
+static void exit_inside_malloc() {
+  std::thread([] {}).join();  // or malloc would take no lock
+  std::array<int, 2> ends{};
+  if (pipe(ends.data()) != 0 || close(ends[0]) != 0 || dup2(ends[1], STDERR_FILENO) < 0) _exit(1);
+  signal(SIGPIPE, [](int /*signal*/) { std::exit(0); });
+  alarm(30);
+  malloc_stats();
+  _exit(1);
+}
+
 int main(int count, char** words) {
   register_at_fork(delay_fork, nullptr, nullptr, nullptr);
   MDB_env* env = nullptr;
@@ -54,5 +68,6 @@ int main(int count, char** words) {
   if (mdb_env_open(env, words[1], std::stoul(words[2]), 0600) != 0) std::filesystem::remove_all(words[1]);
   if (std::getenv("EXITS_BESIDE_FORK") != nullptr) exit_beside_fork();
   if (std::getenv("EXITS_INSIDE_FORK") != nullptr) exit_inside_fork();
+  if (std::getenv("EXITS_INSIDE_MALLOC") != nullptr) exit_inside_malloc();
   mdb_env_close(env);
 }

@@ -123,6 +123,10 @@ TEST_F(DropInExit, BesideAForkEndsTheProgramAndClosesTheFiles) {
   EXPECT_FALSE(has_log());
 }
 
+TEST_F(DropInExit, FromASignalHandlerInsideMallocEndsTheProgram) {
+  EXPECT_EQ(std::system(("EXITS_INSIDE_MALLOC=1 " LMDB_ALONE " '" + folder.path() + "' 0").c_str()), 0);
+}
+
 TEST_F(DropInExit, FromASignalHandlerInsideForkEndsTheProgram) {
   EXPECT_EQ(std::system(("EXITS_INSIDE_FORK=1 " LMDB_ALONE " '" + folder.path() + "' 0").c_str()), 0);
   EXPECT_FALSE(has_log());

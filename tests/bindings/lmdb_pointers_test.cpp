@@ -1,6 +1,7 @@
 // What a program may do with the pointers that it is given, and from which threads.
 #include <linux/magic.h>
 #include <pthread.h>
+#include <sys/syscall.h>
 
 #include <atomic>
 #include <cstring>
@@ -19,6 +20,15 @@ long memory_bytes = 0;  // the machine's, or 0 for the truth
 // A sanitizer calls it before it is ready.
 extern "C" __attribute__((no_sanitize("thread", "address"))) long sysconf(int name) noexcept {
   return name == _SC_PHYS_PAGES && memory_bytes != 0 ? memory_bytes / getpagesize() : __sysconf(name);
+}
+
+static bool refuses_controls = false;
+
+extern "C" [[gnu::visibility("default")]] int control(int file, uint64_t request,
+                                                      void* argument) __asm__("ioctl");
+int control(int file, uint64_t request, void* argument) {
+  return refuses_controls ? (errno = EOPNOTSUPP, -1)
+                          : static_cast<int>(syscall(SYS_ioctl, file, request, argument));
 }
 
 namespace wharf::test {
@@ -131,6 +141,17 @@ TEST_F(DropInPointers, AWritersCopiesStayOffAFileSystemThatCopiesOnWrite) {
                   mdb_txn_abort(txn);
                 }).succeeds());
   }
+}
+
+// ZFS takes neither of the controls that tell ext4 from btrfs there.
+TEST_F(DropInPointers, AWritersCopiesStayOffAnOverlayOnZfs) {
+  EXPECT_TRUE(Child([&] {
+                MDB_txn* txn = begin();
+                calls.file_system_type = OVERLAYFS_SUPER_MAGIC;
+                refuses_controls = true;
+                EXPECT_FALSE(is_in_a_file(reserve(txn, "k", 40 << 20)));
+                mdb_txn_abort(txn);
+              }).succeeds());
 }
 
 TEST_F(DropInPointers, AWriterThatOutgrowsMemoryThereIsRefused) {
