@@ -1,7 +1,11 @@
 #include "python/disk_waits.h"
 
+#include <sys/mman.h>
 #include <sys/uio.h>
+#include <unistd.h>
 
+#include <algorithm>
+#include <array>
 #include <thread>
 
 // The linker's --wrap gives these their meaning.
@@ -28,6 +32,21 @@ bool has_other_threads() {
   PyThreadState* const own = PyThreadState_Get();
   return PyThreadState_Next(own) != nullptr ||
          PyInterpreterState_ThreadHead(PyThreadState_GetInterpreter(own)) != own;
+}
+
+// For a file system without RWF_NOWAIT. A read that is too long to ask about is worth the release in any case.
+bool seems_cached(int descriptor, size_t bytes, off_t offset) {
+  static const size_t page_bytes = getpagesize();
+  const size_t before = offset % page_bytes, pages = (before + bytes + page_bytes - 1) / page_bytes;
+  std::array<unsigned char, 64> states{};
+  if (pages > states.size()) return false;
+  void* const start =
+      mmap(nullptr, before + bytes, PROT_NONE, MAP_SHARED, descriptor, offset - static_cast<off_t>(before));
+  if (start == MAP_FAILED) return true;
+  const bool is_known = mincore(start, before + bytes, states.data()) == 0;
+  munmap(start, before + bytes);
+  return !is_known || std::all_of(states.begin(), states.begin() + pages,
+                                  [](unsigned char state) { return state % 2 == 1; });
 }
 
 }  // namespace
@@ -70,13 +89,12 @@ void Reading::release_gil() {
   saved_ = PyEval_SaveThread();
 }
 
-// Where the file system cannot say whether a read would wait, the GIL is kept.
 ssize_t Reading::read(int descriptor, void* into, size_t bytes, off_t offset) {
   if (could_release_gil()) {
     const iovec buffer{into, bytes};
     const ssize_t cached = preadv2(descriptor, &buffer, 1, offset, RWF_NOWAIT);
     if (cached == static_cast<ssize_t>(bytes)) return cached;
-    if (cached >= 0 || errno == EAGAIN) under_way->release_gil();
+    if (cached >= 0 || errno == EAGAIN || !seems_cached(descriptor, bytes, offset)) under_way->release_gil();
   }
   return __real_pread(descriptor, into, bytes, offset);
 }

@@ -18,6 +18,8 @@ releases the GIL for the rest of the call. Every way to a transaction or cursor,
 
 **Mapped pages.** Nothing says that one is about to be fetched. So during such a call the engine now reads neither the log nor the main file through a mapping (`platform/mapped_reads.h`). With a second thread, random `get`s of 500,000 cached rows went from 1.5 to 3.5 µs of processor time, in one run on a busy machine. Programs with one thread still use the mappings.
 
-**Left.** Reads on a file system without `RWF_NOWAIT` keep the GIL.
+**Without `RWF_NOWAIT`,** as on an overlay, 0.7.1 asks `mincore`. With a second thread, random `get`s of 500,000 cached rows took 12 µs there and 5 on ext4, in one run on a busy machine. A file system with a cache of its own, such as ZFS, should now release the GIL at every such read.
+
+**Left.** Linux tells a user who neither owns a file nor may write it that every page is cached. So an onlooker there keeps the GIL.
 
 **Test.** `python.disk`. With the wait for the mark left out, its tests of shared transactions give errors or crash.

@@ -94,6 +94,14 @@ class ColdReads(unittest.TestCase):
         ):
             self.assert_others_run(lambda db: db.snapshot(), read)
 
+    def test_also_where_the_file_system_does_not_say_that_it_would_wait(self) -> None:
+        shim = self.path.with_name("shim.so")
+        source = b"#include <errno.h>\nlong preadv2() { errno = EOPNOTSUPP; return -1; }"
+        subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", shim], input=source, check=True)
+        environment = {**os.environ, "LD_PRELOAD": f"{os.environ.get('LD_PRELOAD', '')} {shim}"}
+        command = [sys.executable, __file__, "ColdReads.test_other_threads_run_during_them"]
+        subprocess.run(command, env=environment, check=True)
+
     def test_and_while_a_transaction_begins_or_writes(self):
         self.assert_others_run(lambda db: db, lambda db: db.snapshot())
         self.assert_others_run(lambda db: db, lambda db: db.begin())
