@@ -30,7 +30,7 @@ After a power cut it would count only with a second sync for each flush, with wh
 ## A reader that cannot write
 
 An onlooker that finds one sound copy of the log's last flush cannot tell a writer that was killed between the copies from a confirmed flush whose other copy is damaged, if the notes are lost too. It cannot store the second copy, as a recovery does.
-To hide that commit could hide a confirmed one, so it shows it. A backup from a disk that has turned read-only [has the same choice](bugs/read-only-disk-refuses-an-unfinished-flush.md).
+To hide that commit could hide a confirmed one, so it shows it; [a refusal was tried](bugs/reader-shows-a-commit-that-vanishes.md). A backup from a disk that has turned read-only [has the same choice](bugs/read-only-disk-refuses-an-unfinished-flush.md).
 
 ## A machine that is rolled back
 
