@@ -104,7 +104,7 @@ constexpr sqlite3_io_methods journal_methods = [] {
 }  // namespace
 
 void open_main_file(const char* path, int flags, sqlite3_file* file) {
-  *static_cast<File*>(file) = {{&main_methods}, new MainFile(path, flags, file)};
+  *static_cast<File*>(file) = {{&main_methods}, new MainFile(path, flags)};
 }
 
 bool is_on_wharf(const sqlite3_file* main) {

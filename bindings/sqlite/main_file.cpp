@@ -19,12 +19,12 @@ constexpr auto long_wait = 1s;
 
 }  // namespace
 
-MainFile::MainFile(const char* path, int flags, const sqlite3_file* file)
+MainFile::MainFile(const char* path, int flags)
     : path_(path),
       read_only_((flags & SQLITE_OPEN_READONLY) != 0),
       handle_(path, read_only_, (flags & SQLITE_OPEN_CREATE) != 0),
       file_(path_),
-      modes_(path, file) {
+      modes_(path) {
   const bool never_locks = sqlite3_uri_boolean(path, "immutable", 0) != 0;
   if (never_locks) file_.open(snapshot_.emplace(handle_.database().snapshot()));
 }
@@ -99,7 +99,7 @@ int MainFile::lock(int level) {
 
 int MainFile::begin() {
   snapshot_.reset();
-  if (connection_ != nullptr && main_file_of(*connection_) == nullptr) modes_.note_foreign_main();
+  if (connection_ != nullptr) modes_.note_lock(*connection_);
   ClusterWait wait(handle_.database(), busy_handler_);
   const int code = guarded(SQLITE_IOERR_LOCK, [&] {
     if (!try_take_turn(wait)) {

@@ -24,7 +24,7 @@ namespace wharf::sqlite {
 // Its methods are those of sqlite3_io_methods, and return SQLite's codes or throw.
 class MainFile {
  public:
-  MainFile(const char* path, int flags, const sqlite3_file* file);
+  MainFile(const char* path, int flags);
   MainFile(const MainFile&) = delete;
   MainFile& operator=(const MainFile&) = delete;
   ~MainFile() { take_writer(); }

@@ -6,6 +6,7 @@
 #include <string>
 #include <utility>
 
+#include "sqlite/files.h"
 #include "sqlite/pragmas.h"
 #include "wharf/error.h"
 
@@ -72,7 +73,8 @@ bool PagerModes::try_watch() {
   PagerFlags* const flags = pager_of(path_);
   if (!have_worked) {
     is_trying = true;
-    const bool work = flags_work(reinterpret_cast<uintptr_t>(file_) - reinterpret_cast<uintptr_t>(flags));
+    const bool work = flags_work(reinterpret_cast<uintptr_t>(sqlite3_database_file_object(path_)) -
+                                 reinterpret_cast<uintptr_t>(flags));
     is_trying = false;
     if (!work) return false;
     have_worked = true;
@@ -87,8 +89,9 @@ void PagerModes::note_connection() {
   if (has_connection_.exchange(true)) try_watch();
 }
 
-void PagerModes::note_foreign_main() {
-  if (try_watch()) return;
+void PagerModes::note_lock(sqlite3* connection) {
+  if (sqlite3_db_filename(connection, nullptr) == path_ || main_file_of(connection) != nullptr || try_watch())
+    return;
   throw Error(Errc::invalid_argument,
               std::string(path_) +
                   ": with this build of SQLite, it can be attached only to a main database that is on Wharf");

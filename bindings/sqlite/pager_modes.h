@@ -21,10 +21,10 @@ bool is_trying_flags();  // on this thread, which opens a connection for that
 
 class PagerModes {
  public:
-  PagerModes(const char* path, const sqlite3_file* file) : path_(path), file_(file) {}  // as xOpen got them
+  explicit PagerModes(const char* path) : path_(path) {}  // as xOpen got it
 
   void note_connection();  // a second means a shared cache
-  void note_foreign_main();
+  void note_lock(sqlite3* connection);
   // These are for a file that is locked.
   void set_back();
   void note_write_lock();
@@ -38,7 +38,6 @@ class PagerModes {
   void apply();
 
   const char* path_;
-  const sqlite3_file* file_;
   std::mutex mutex_;  // SQLite names a new connection without the shared cache's mutex
   PagerFlags* flags_ = nullptr;
   std::atomic<bool> has_connection_ = false;

@@ -167,6 +167,42 @@ TEST_F(Neighbours, AFailedStatementLeavesNoRowsWithTheJournalOff) {
   EXPECT_EQ(sql.number("select sum(n) from t"), 1000);
 }
 
+template <auto method>
+constexpr auto to_inner_file =
+    [](sqlite3_file* file, auto... rest) { return (file[1].pMethods->*method)(file + 1, rest...); };
+
+TEST_F(Neighbours, AProgramsOwnVfsMayWrapOurs) {
+  using M = sqlite3_io_methods;
+  static constexpr M methods{1,
+                             to_inner_file<&M::xClose>,
+                             to_inner_file<&M::xRead>,
+                             to_inner_file<&M::xWrite>,
+                             to_inner_file<&M::xTruncate>,
+                             to_inner_file<&M::xSync>,
+                             to_inner_file<&M::xFileSize>,
+                             to_inner_file<&M::xLock>,
+                             to_inner_file<&M::xUnlock>,
+                             to_inner_file<&M::xCheckReservedLock>,
+                             to_inner_file<&M::xFileControl>,
+                             to_inner_file<&M::xSectorSize>,
+                             to_inner_file<&M::xDeviceCharacteristics>};
+  static sqlite3_vfs* const ours = sqlite3_vfs_find("wharf");
+  static sqlite3_vfs wrapper = *ours;
+  wrapper.zName = "wrapper";
+  wrapper.szOsFile = ours->szOsFile + int{sizeof(sqlite3_file)};
+  wrapper.xOpen = [](sqlite3_vfs*, const char* path, sqlite3_file* file, int flags, int* granted) {
+    const int code = ours->xOpen(ours, path, file + 1, flags, granted);
+    file->pMethods = code == SQLITE_OK ? &methods : nullptr;
+    return code;
+  };
+  sqlite3_vfs_register(&wrapper, 0);
+  SqlConnection guest(":memory:", "unix");
+  guest.run("pragma locking_mode = exclusive; attach 'file:" + dir_.file() +
+            "?vfs=wrapper' as ours; select n from t");
+  SqlConnection(dir_.file(), "wrapper").run("update t set n = 1");
+  EXPECT_EQ(guest.number("select sum(n) from t"), 1000);
+}
+
 // That rollback makes SQLite forget its schemas.
 TEST_F(Neighbours, ACommitToAttachedFilesSurvivesARollbackToASavepoint) {
   connect().run("analyze");
