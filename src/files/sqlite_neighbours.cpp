@@ -1,6 +1,9 @@
 #include "files/sqlite_neighbours.h"
 
+#include <algorithm>
 #include <array>
+#include <bit>
+#include <vector>
 
 #include "base/fail.h"
 #include "platform/output.h"
@@ -15,18 +18,39 @@ constexpr platform::ByteRange sqlite_locks{0x40000000, 512};
 
 enum class Content { foreign, blank, pages };
 
-// A connection to the earlier file may have a blank one open, and fill it later.
-Content content_of(const File& file) {
+// Until a journal is synced, its header lacks the magic number and the count. Once it is spent, the whole header is zeros.
+// That fills a sector, and is followed by a page's number.
+bool is_idle_journal(const File& file) {
+  constexpr uint32_t size_min = 512, size_max = 65536;  // of a sector, and of a page
+  std::vector<char> bytes(size_max + sizeof(uint32_t));
+  file.read(0, bytes);
+  const auto is_size = [](uint32_t size) {
+    return size >= size_min && size <= size_max && std::has_single_bit(size);
+  };
+  const auto has_size_at = [&](size_t offset) {
+    return is_size(__builtin_bswap32(load<uint32_t>(&bytes[offset])));
+  };
+  const size_t zeros = std::ranges::find_if(bytes, [](char byte) { return byte != 0; }) - bytes.begin();
+  return (zeros >= 12 && has_size_at(20) && has_size_at(24)) || is_size(zeros - zeros % sizeof(uint32_t));
+}
+
+// A connection to the earlier file may have a blank one open, and fill it later. An empty file may be anyone's, so it
+// counts only as a log that has SQLite's index beside it.
+Content content_of(const File& file, const platform::Path& database) {
   std::array<char, 4> bytes{};
   file.read(0, bytes);
   const std::string_view start(bytes.data(), bytes.size());
   if (start == "\x37\x7f\x06\x82" || start == "\x37\x7f\x06\x83" || start == "\xd9\xd5\x05\xf9")
     return Content::pages;
-  const bool is_spent_journal = file.path().name().ends_with("-journal") && bytes == decltype(bytes){};
-  return is_spent_journal || file.status().size == 0 ? Content::blank : Content::foreign;
+  const bool is_blank = file.path().name().ends_with("-journal")
+                            ? bytes == decltype(bytes){} && is_idle_journal(file)
+                            : file.status().size == 0 &&
+                                  platform::owner_at(platform::sibling_path(database, "-shm")).has_value();
+  return is_blank ? Content::blank : Content::foreign;
 }
 
-void set_aside(const File& log, Content content) {
+// In a sticky directory, anyone can leave a file that the database's users cannot move.
+void set_aside(const File& log, Content content, const File& database) {
   try {
     for (int number = 1;; ++number) {
       if (platform::rename_to_free_name(log.path(),
@@ -35,7 +59,8 @@ void set_aside(const File& log, Content content) {
     }
   } catch (const Error& error) {
     if (!log.has_its_name()) return;  // another opener was first
-    if (content == Content::blank && platform::may_be_a_strangers(log.path())) return;
+    const bool has_owners_pages = content == Content::pages && log.status().owner == database.status().owner;
+    if (!has_owners_pages && platform::may_be_a_strangers(log.path())) return;
     fail(error.code(), log.path(),
          "SQLite left this file, and any SQLite program would write it over the database; move it away (",
          error.what(), ")");
@@ -59,10 +84,10 @@ void set_sqlite_logs_aside(const File& file, const platform::Path& name) {
   for (const char* const ending : {"-wal", "-journal"}) {
     const std::optional<File> log =
         File::open_found(platform::sibling_path(name, ending), platform::Access::read);
-    const Content content = log ? content_of(*log) : Content::foreign;
+    const Content content = log ? content_of(*log, name) : Content::foreign;
     // If a SQLite file has taken our name, the log is that file's.
     if (!log || content == Content::foreign || !file.has_its_name()) continue;
-    set_aside(*log, content);
+    set_aside(*log, content, file);
     file.sync_directory(name);
   }
 }

@@ -1,6 +1,7 @@
 // Databases on Wharf beside SQLite's own files, and beside programs that lack the extension.
 #include <sys/stat.h>
 
+#include <fstream>
 #include <future>
 
 #include "bindings/sqlite_fixture.h"
@@ -33,6 +34,28 @@ TEST_F(Neighbours, ALogThatAnOldConnectionFillsLaterIsSetAsideToo) {
   SqlConnection(dir_.file("app")).run("update t set n = 1");
   old.run("insert into u values(zeroblob(5000))");
   EXPECT_EQ(code_of(SqlConnection(dir_.file("app"), "unix"), "select * from u"), SQLITE_NOTADB);
+}
+
+TEST_F(Neighbours, AJournalThatSqliteHasYetToSyncOrHasSpentIsSetAsideToo) {
+  const SqlConnection old(dir_.file("old"), "unix");
+  for (const char* work : {"pragma journal_mode = persist; create table u(n); insert into u values(1)",
+                           "begin; insert into u values(2)"}) {
+    old.run(work);
+    fs::copy_file(dir_.file("old-journal"), dir_.file() + "-journal");
+    Database::open(dir_.file()).close();
+    ASSERT_FALSE(fs::exists(dir_.file() + "-journal")) << work;
+  }
+}
+
+TEST_F(Neighbours, AFileThatIsEmptyOrOnlyStartsWithZerosIsNotTakenForSqlites) {
+  const std::string lmdb_start = std::string(10, '\0') + "\x08" + std::string(5, '\0') + "\xde\xc0\xef\xbe";
+  for (const std::string& content : {std::string(), lmdb_start, std::string(70'000, '\0')}) {
+    for (const std::string ending : {"-wal", "-journal"}) {
+      std::ofstream(dir_.file() + ending) << content;
+      Database::open(dir_.file()).close();
+      EXPECT_TRUE(fs::exists(dir_.file() + ending)) << ending << " of " << content.size();
+    }
+  }
 }
 
 TEST_F(Neighbours, AnEmptyFileThatSqliteHasLockedStaysSqlites) {

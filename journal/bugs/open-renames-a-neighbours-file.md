@@ -1,0 +1,13 @@
+# An open renamed a neighbour's file, or failed on a stranger's
+
+A tester, which is a model, found both in 0.7.0. Opening `orders` renamed `orders-journal` if that was an LMDB file, or a Wharf database that was being created, whose confirmed rows were then gone.
+And in `/tmp`, four bytes in a stranger's `db-wal` made the owner's open fail.
+
+**Cause.** Every file of that name that was empty or began with four zeros passed for SQLite's. One that could not be renamed was an error, whoever had made it.
+
+**Fix.** A journal with no magic number must have the shape of SQLite's: a sector's and a page's size in its header, or exactly one sector of zeros. An empty log needs SQLite's `-shm` beside it, and an empty journal stays.
+In a sticky directory, only a log of the database's owner is an error.
+
+**Tests.** `Neighbours.AFileThatIsEmptyOrOnlyStartsWithZerosIsNotTakenForSqlites` and `Privacy.AStrangersLogOfSqlitesStopsNoOpen`.
+
+**Cost.** A SQLite connection with exclusive locking, whose file is replaced while it is open, keeps its journal or log if that is empty just then, and could fill it later. Nothing tells that file from another program's.
