@@ -13,8 +13,9 @@ constexpr uint64_t busy_streak = 64;  // commits in a row
 
 // A flush by one who cannot change the log's rights would find out too late, with the rows written. Root is no
 // exception, since in a container it may have no power over another user's file.
-FileChecks::FileChecks(const Region& region, const FileSet& files) : region_(region), files_(files) {
-  if (!files_.side().owns_log()) region_->marks.has_guest.store(1);
+FileChecks::FileChecks(const Region& region, const FileSet& files)
+    : region_(region), files_(files), came_as_guest_(!files.side().owns_log()) {
+  if (came_as_guest_) region_->marks.has_guest.store(1);
 }
 
 bool FileChecks::is_busy() {
@@ -47,8 +48,11 @@ void FileChecks::in_flush(const std::optional<platform::FileStatus>& log) noexce
   region_->marks.files_in_doubt.store(1);
 }
 
-void FileChecks::after_flush() const {
-  if (region_->marks.files_in_doubt.load() != 0) files_.check_names();
+// One who has become a guest since its open may have ordered a commit without a look at the rights.
+void FileChecks::after_flush() {
+  if (region_->marks.files_in_doubt.load() == 0) return;
+  const FileSet::Statuses statuses = files_.check_names();
+  if (!came_as_guest_) check_rights(statuses);
 }
 
 // A new access list may leave the mode as it was, so the lists are read too. The log's own rights count as well: the main file's
@@ -62,6 +66,9 @@ uint64_t FileChecks::digest_of_rights(const FileSet::Statuses& statuses) const {
 
 // Only rights that needed no change count as seen, or the same change would be missed the next time that it is due.
 void FileChecks::check_rights(const FileSet::Statuses& statuses) {
+  // A process can change its user, and root can give the log away.
+  if (region_->marks.has_guest.load() == 0 && statuses.log.owner != platform::own_user())
+    region_->marks.has_guest.store(1);
   const uint64_t rights = digest_of_rights(statuses);
   if (rights == rights_seen_.get()) return;
   files_.side().require_fit_for_rows();

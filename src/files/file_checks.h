@@ -16,7 +16,7 @@ class FileChecks {
 
   void before_ordering();  // it makes no system call for a commit that has to queue for its flush
   void in_flush(const std::optional<platform::FileStatus>& log) noexcept;
-  void after_flush() const;
+  void after_flush();
 
  private:
   bool is_busy();  // ask once for each commit that is alone
@@ -25,8 +25,9 @@ class FileChecks {
 
   const Region& region_;
   const FileSet& files_;
-  Counter streak_{};       // of lone commits that came just after a flush
-  Counter rights_seen_{};  // their digest, when the log was last found to follow the main file
+  const bool came_as_guest_;  // who does not own the log
+  Counter streak_{};          // of lone commits that came just after a flush
+  Counter rights_seen_{};     // their digest, when the log was last found to follow the main file
 };
 
 }  // namespace wharf

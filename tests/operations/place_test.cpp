@@ -365,6 +365,37 @@ TEST_F(Privacy, ALogThatHadToBeMorePrivateIsRecoveredIntoItsOwnFileOnly) {
   EXPECT_THAT(open(path_).snapshot().table_names(), ElementsAre("kept", "t"));
 }
 
+TEST_F(Privacy, NoCommitIsConfirmedInTheLogOfOneWhoHasBecomeAGuest) {
+  ASSERT_EQ(chown(path_.c_str(), 0, team), 0);
+  for (const bool commits_meanwhile : {true, false}) {
+    allow(0664);
+    Child service([&] {
+      const Database database = open(path_);
+      commit(database, "as root");
+      become(alice);
+      if (commits_meanwhile) commit(database, "as guest");
+      const auto pause = [] { raise(SIGSTOP); };
+      const auto pause_once = [&, is_due = std::make_shared<std::atomic<bool>>(true)](std::string_view step) {
+        if (step == "flush.before_sync" && is_due->exchange(false)) pause();
+      };
+      commits_meanwhile ? pause() : instrumented::on_step(pause_once);
+      EXPECT_THAT(
+          [&] { store_secret(database); },
+          FailsWith(commits_meanwhile ? Errc::read_only : Errc::outcome_unknown, "close every handle"));
+    });
+    ASSERT_TRUE(service.stops());
+    allow(0660);
+    service.resume();
+    EXPECT_TRUE(service.succeeds());
+  }
+}
+
+TEST_F(Privacy, AStrangersLogOfSqlitesStopsNoOpen) {
+  as(stranger, [&] { write_file(path_ + "-wal", "\x37\x7f\x06\x82"); });
+  ASSERT_EQ(chmod((path_ + "-wal").c_str(), 0644), 0);
+  as(alice, [&] { store_secret(open(path_)); });
+}
+
 TEST_F(Privacy, AGuestsFilesThatCannotBeRemovedAreEmptiedAndUsedAgain) {
   allow(0660);
   holder(bob)->kill();
