@@ -496,6 +496,24 @@ TEST_F(Handing, ASandboxThatOnlyRefusesSocketsNeedsNoOption) {
   EXPECT_TRUE(Child([&] { forbid(), expect_to_join(); }).succeeds());
 }
 
+TEST_F(Handing, ASandboxThatRefusesOnlyMessagesHoldsUpNoCall) {
+  for (const uint32_t call : {SYS_sendmsg, SYS_recvmsg}) {
+    const auto work = [&] {
+      alarm(25);
+      ASSERT_TRUE(filter_calls({call}, SECCOMP_RET_ERRNO | EPERM));
+      const Database first = open();
+      put_rows(open(), "u", {});
+    };
+    EXPECT_TRUE(Child(work).succeeds());
+  }
+  const auto filter_late = [&] {
+    alarm(25);
+    const Database database = open();
+    ASSERT_TRUE(filter_calls({SYS_sendmsg}, SECCOMP_RET_ERRNO | EPERM));
+  };
+  EXPECT_TRUE(Child(filter_late).succeeds());
+}
+
 TEST_F(Handing, ASandboxThatRefusesUnameCostsOnlyTheHostName) {
   EXPECT_TRUE(Child([&] {
                 ASSERT_TRUE(filter_calls({SYS_uname}, SECCOMP_RET_ERRNO | EPERM));

@@ -123,6 +123,8 @@ int Porter::run_there(const Task& task, std::initializer_list<int> files) noexce
   const bool is_sent = !is_cut_off() && send_message(near_->descriptor(), done,
                                                      passes_files ? files : std::initializer_list<int>{});
   if (!is_sent && passes_files) return task_ = nullptr, errno;
+  if (!is_sent && has_own_table_ && !is_cut_off())  // a filter may have been added since the thread began
+    syscall(SYS_write, near_->descriptor(), &done, sizeof done);
   while (tasks_done_.load() == done) futex_wait(tasks_done_, done, second);
   return error;
 }

@@ -179,6 +179,8 @@ std::array<Socket, 2> socket_pair(int type, Description::InChild in_child) {
   std::array<int, 2> numbers{};
   if (socketpair(AF_UNIX, type | SOCK_CLOEXEC, 0, numbers.data()) != 0) return {};
   std::array bare{BareDescriptor(numbers[0]), BareDescriptor(numbers[1])};
+  // A filter may refuse only these.
+  if (!send_message(numbers[0], 0, {}) || !receive_message(numbers[1])) return {};
   std::array<Socket, 2> ends;
   for (size_t end = 0; end < ends.size(); ++end) {
     ends[end] = std::make_shared<Description>(in_child);
