@@ -4,8 +4,8 @@ A tester, which is a model, found it. A service opened as root and dropped its u
 
 **Cause.** Each commit looks at the rights only if some handle is a guest of the log, and that was asked only at the open. The flush noticed the change, but the commit then checked only the names.
 
-**Fix.** Every flush asks whether its process is a guest. After a flush that found something wrong, a handle that came as the owner checks the rights too.
+**Fix.** The first commit of each 0.1 s asks whether its process is a guest. After a flush that found something wrong, a handle that came as the owner checks the rights too.
 
 **Test.** `Privacy.NoCommitIsConfirmedInTheLogOfOneWhoHasBecomeAGuest`.
 
-**Cost.** One `geteuid` for each flush. If both changes come within 0.1 s of the last commit, the next one is written before they are seen, and gives `outcome_unknown`.
+**Cost.** Ten `geteuid` calls a second. If the `chmod` comes before the guest has been noticed, its next commit is written before that is seen, and gives `outcome_unknown`.

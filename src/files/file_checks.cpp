@@ -34,7 +34,11 @@ void FileChecks::before_ordering() {
   const uint64_t period = platform::file_time_now() / tending_interval;
   const uint64_t last = region_->marks.tended_in.load();
   if (last != period || region_->marks.has_guest.load() != 0 || region_->marks.files_in_doubt.load() != 0) {
-    check_rights(files_.check_names());
+    const FileSet::Statuses statuses = files_.check_names();
+    // A process can change its user, and root can give the log away.
+    if (region_->marks.has_guest.load() == 0 && statuses.log.owner != platform::own_user())
+      region_->marks.has_guest.store(1);
+    check_rights(statuses);
   } else if (region_->log.head.key() <= region_->flush.durable.load() && !is_busy()) {
     files_.check_names();
   }
@@ -66,9 +70,6 @@ uint64_t FileChecks::digest_of_rights(const FileSet::Statuses& statuses) const {
 
 // Only rights that needed no change count as seen, or the same change would be missed the next time that it is due.
 void FileChecks::check_rights(const FileSet::Statuses& statuses) {
-  // A process can change its user, and root can give the log away.
-  if (region_->marks.has_guest.load() == 0 && statuses.log.owner != platform::own_user())
-    region_->marks.has_guest.store(1);
   const uint64_t rights = digest_of_rights(statuses);
   if (rights == rights_seen_.get()) return;
   files_.side().require_fit_for_rows();

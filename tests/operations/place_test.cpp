@@ -373,6 +373,7 @@ TEST_F(Privacy, NoCommitIsConfirmedInTheLogOfOneWhoHasBecomeAGuest) {
       const Database database = open(path_);
       commit(database, "as root");
       become(alice);
+      platform::sleep_for(110 * platform::millisecond);  // so that the next commit is its period's first
       if (commits_meanwhile) commit(database, "as guest");
       const auto pause = [] { raise(SIGSTOP); };
       const auto pause_once = [&, is_due = std::make_shared<std::atomic<bool>>(true)](std::string_view step) {
