@@ -30,11 +30,13 @@ A backup that stops a service is worse than this leak, so it was taken out.
 
 A `chgrp` to the same unmapped group and one to another leave the same view inside: group 65534, and a new time of change, which the next write hides. So a process there must refuse after both, or leak after the second.
 Since it cannot be sure to see that time, it must refuse whenever the log is another user's and gives an unmapped id more than all are sure to have. It now does, from its first commit on, so no backup or load sets the refusal off.
-A recovery there leaves such a log for one of its own.
 
-**Tests.** `PlantedInASandbox.NoCommitGoesTo*` and `PlantedInASandbox.ARecoveryLeavesSuchALogForOneThatTakesCommits`.
+At first a recovery there also left such a log for one of its own. A tester, which is a model, showed that one read from the sandbox then shut the owner out of an archived database, or emptied the log that its archive needed. That was taken out.
+
+**Tests.** `PlantedInASandbox.NoCommitGoesTo*` and `PlantedInASandbox.ARecoveryKeepsSuchALog`.
 
 **Cost.** A container that reaches a database through an unmapped group, or beside unmapped users in its access list, cannot commit in a session that another user began. The opposite order already shut those users out.
+The same goes for a log that is kept for an archive, and for a container's real id 65534, which only its root can tell from an unmapped one.
 Network and FUSE mounts, which need an option, are not checked: they may show one unmapped owner for every file, so that no commit would ever pass.
 
 ## Why a set-group-id directory cannot help

@@ -160,7 +160,7 @@ File open_named_log(const File& main, const FileHeader& header, Access access) {
 
 // No change of its rights shuts out its owner, or anyone who has it open.
 bool may_go_on_with(const File& log, const File& main) {
-  return has_trusted_owner(log, main) && log.is_private_like(main) && !log.may_be_open_to_unmapped(main);
+  return has_trusted_owner(log, main) && log.is_private_like(main);
 }
 
 // A killed attempt leaves the log's first bytes, which the next one removes.

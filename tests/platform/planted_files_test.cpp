@@ -249,11 +249,17 @@ TEST_F(PlantedInASandbox, NoCommitGoesToATeammatesLogThatIsOpenToAnUnmappedGroup
   EXPECT_EQ(read_file(log_).find("a secret"), std::string::npos);
 }
 
-TEST_F(PlantedInASandbox, ARecoveryLeavesSuchALogForOneThatTakesCommits) {
+// An archive may need that log, and a copy from there would shut its owner out.
+TEST_F(PlantedInASandbox, ARecoveryKeepsSuchALog) {
   give(dir_.path(), 0, 0, 0777);
   give(path_, bob, team, 0660);
   holder(bob)->kill();
-  EXPECT_TRUE(Child([&] { try_enter() ? commit(open()) : _exit(1); }).succeeds());
+  const auto sandbox = idle_child([&](const auto& idle) {
+    ASSERT_TRUE(try_enter());
+    const Database database = open();
+    idle();
+  });
+  EXPECT_EQ(owner_of(log_), bob);
 }
 
 TEST_F(PlantedInASandbox, NoCommitGoesToTheLogOfAnUnmappedUserWhoMayHaveBeenShutOut) {
