@@ -93,6 +93,36 @@ TEST(Links, OneToAMachineThatWasReplacedMakesNoMoreRoundTrips) {
   EXPECT_EQ(exchange_pulses(5s, 5), 5s);
 }
 
+TEST(Leader, GivesAStandbyThatIsFarBehindOnlyItsShareOfEachStep) {
+  const Name self = "a";
+  const Settings settings{.step_bytes = 300};
+  StandIn engine;
+  Output output;
+  const Context context{self, settings, engine, output, 1ms};
+  Links links;
+  links.open("b", 0s);
+  links.send_pulses(context, {});
+  const uint64_t beat = std::get<Pulse>(output.messages.back().second).beat;
+  links.receive("b", {.beat = beat, .echo = beat, .stance = {.session = 1}}, context.now);
+  links.trust_until(beat);
+  Leader leader(context, 1, {"a"});
+  engine.allow_writes(true);
+  for (int i = 0; i < 1000; ++i) engine.write(std::string(100, 'v'));
+  leader.receive(context, "b", {.epoch = 1, .matched = leader.first()}, links);
+
+  // Each answer widens its window, which would then let one step send ever more.
+  for (Point sent = leader.first(); sent != engine.last();) {
+    output = {};
+    leader.step(context, links, true);
+    ASSERT_EQ(output.messages.size(), 1U);
+    const Append append = std::get<Append>(output.messages[0].second);
+    ASSERT_FALSE(append.commits.empty());
+    ASSERT_LE(append.commits.size(), 3U);
+    sent = append.commits.back().point;
+    leader.receive(context, "b", {.epoch = 1, .round = append.round, .matched = sent}, links);
+  }
+}
+
 TEST_F(Protocol, AVoterWhoseEngineLosesItsHistoryIsNoLongerSure) {
   commit_without_c_and_lose_a();
   b.engine = {};
@@ -527,6 +557,21 @@ TEST_F(Protocol, ASpareDoesNotCountAMachineThatWasReplacedUnderItsName) {
   b.deaf_to = {"a"};
   EXPECT_FALSE(commits(a));
   EXPECT_FALSE(reads(a));
+}
+
+TEST_F(Protocol, ASpareCallsNoStandbyPartedOnceItsEpochHasEnded) {
+  world.run_for(500ms);
+  a.paused_alone = {"a"};
+  ASSERT_TRUE(commits(a));
+  Point undone = a.engine.last();
+  ++undone.number;
+  const auto notes_after_ack_from = [&](const Name& standby) {
+    a.spare.value().receive(standby, Ack{.epoch = undone.epoch, .matched = undone}, a.clock);
+    return a.spare.value().step(a.clock).notes;
+  };
+  EXPECT_THAT(notes_after_ack_from("b"), testing::ElementsAre(HasSubstr("refused 'b'")));
+  a.engine.allow_writes(false);
+  EXPECT_THAT(notes_after_ack_from("c"), testing::IsEmpty());
 }
 
 TEST_F(Protocol, ARelayEndsItsSpareBeforeAVotersNewSessionFollowsIt) {

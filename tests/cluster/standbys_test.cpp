@@ -5,13 +5,13 @@
 #include <future>
 #include <thread>
 
-#include "api/state.h"
 #include "base/scope_exit.h"
 #include "fleet.h"
 #include "refusals.h"
 #include "replica/copy_receiver.h"
 #include "replica/copy_sender.h"
 #include "support/failing_writes.h"
+#include "support/pager_of.h"
 #include "wharf/operations.h"
 
 namespace wharf::cluster::test {
@@ -34,10 +34,6 @@ std::optional<Errc> error_of(const std::function<void()>& work) {
 std::optional<Errc> error_of_a_write(const Site& host) {
   return error_of(
       [&] { host.open().update([](Transaction& each) { each.put(each.create_table("stray"), "k", "v"); }); });
-}
-
-Pager& pager_of(Database& database) {
-  return Database::State::engine_behind(database).pager();
 }
 
 class Standbys : public testing::Test {

@@ -1,5 +1,4 @@
 // Backups that must not be taken for each other's, and files that a backup must not replace.
-#include "api/state.h"
 #include "operations/fixture.h"
 #include "ops/backup_format.h"
 #include "ops/page_copier.h"
@@ -7,6 +6,7 @@
 #include "replica/copy_receiver.h"
 #include "replica/copy_sender.h"
 #include "replica/replica.h"
+#include "support/pager_of.h"
 #include "wharf/feed.h"
 
 namespace wharf::test {
@@ -19,9 +19,6 @@ class BackupOrder : public testing::Test {
     Options options = tiny_options();
     options.local_reads = true;
     return Database::open(file(name), options);
-  }
-  static Pager& pager_of(const Database& database) {
-    return Database::State::engine_behind(database).pager();
   }
   void set_day(const std::string& name, const std::string& day) { put_rows(open(name), "t", {{"day", day}}); }
   std::string day_in(const std::string& name) const { return contents_of(open(name).snapshot())["t"]["day"]; }

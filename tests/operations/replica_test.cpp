@@ -5,13 +5,13 @@
 
 #include <future>
 
-#include "api/state.h"
 #include "history/backup_tokens.h"
 #include "operations/fixture.h"
 #include "replica/copy_receiver.h"
 #include "replica/copy_sender.h"
 #include "replica/tap.h"
 #include "support/failing_writes.h"
+#include "support/pager_of.h"
 #include "tree/page_use.h"
 #include "wharf/diagnostics.h"
 #include "wharf/feed.h"
@@ -32,10 +32,6 @@ Options node_options(std::chrono::nanoseconds timeout = 30s) {
   options.log_bytes_max = 1 << 20;
   options.timeout = timeout;
   return options;
-}
-
-Pager& pager_of(const Database& database) {
-  return Database::State::engine_behind(database).pager();
 }
 
 Ticket put_deferred(Database& database, Bytes key, Bytes value) {

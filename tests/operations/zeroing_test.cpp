@@ -1,5 +1,6 @@
 // Processes that stop while they fill the log with zeros.
 #include "operations/fixture.h"
+#include "support/pager_of.h"
 
 namespace wharf::test {
 namespace {
@@ -61,6 +62,41 @@ TEST_P(StoppedZeroer, ThatDiesHoldsUpNobody) {
 
 INSTANTIATE_TEST_SUITE_P(Steps, StoppedZeroer,
                          testing::Values("segments.before_fill", "segments.before_sync", "segments.filled"));
+
+// Commits move the log on during the checkpoint. Its segment is then made to look as if another thread had yet to zero
+// it, and the process ends before any does.
+TEST(SlowZeroer, LeavesACheckpointThatWaitsForItShowingProgress) {
+  const TempDir dir;
+  Options options{.geometry = Geometry::tiny()};
+  options.geometry.checkpoint_bytes = 64 << 20;
+  Child checkpointer([&] {
+    Database database = Database::open(dir.file(), options);
+    put_rows(database, "t", {{"k", "v"}});
+    Pager& pager = pager_of(database);
+    const Region& region = pager.log().region();
+    Rows rows = numbered_rows(100, 900);
+    instrumented::on_step([&](std::string_view step) {
+      thread_local std::optional<uint64_t> turn;
+      if (step == "checkpoint.before_write") {
+        for (const auto& row : std::exchange(rows, {})) put_rows(database, "t", {row});
+      } else if (step == "checkpoint.before_reset") {
+        Block& block =
+            region->segments.blocks[pager.log().segments().find(generation_of(pager.durable())).value()];
+        while (
+            !block.keeper.compare_exchange({block.keeper.load().key, 0}, {UINT32_MAX, region.incarnation()}))
+          continue;
+        block.zeroed.store(0);
+        turn = 0;
+      } else if (step == "segments.waits_for_zeros" && turn) {
+        const uint64_t before = std::exchange(*turn, region->checkpoint.turn.load());
+        if (before != 0) _exit(*turn == before ? 1 : 0);
+      }
+    });
+    database.checkpoint();
+    _exit(2);
+  });
+  EXPECT_TRUE(checkpointer.succeeds());
+}
 
 }  // namespace
 }  // namespace wharf::test
