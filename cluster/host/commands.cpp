@@ -97,6 +97,21 @@ std::string carry_out(const Target& target, const char* request,
   return work(home, engine);
 }
 
+// A record that is only reserved names nobody, and a name says nothing of the disk. So the files must fit too, as in an election.
+void check_is_last_member(const Record& record, const Name& name, const Glance& glance) {
+  if (!is_reserved(record) && (record.members.size() != 1 || !record.members.contains(name)))
+    throw Refused("only a cluster's last member can leave it so; remove the others first");
+  const std::pair last(glance.epoch, glance.stored);
+  if (is_reserved(record) && last != record.opened.rank())
+    throw Refused(
+        "this host does not have the commit of `wharf cluster init` as its last, so it is not the cluster's "
+        "only member");
+  if (last < record.opened.rank())
+    throw Refused(
+        "this host does not have the commits that etcd says its cluster has made. To go on without them, "
+        "start its relay and run `wharf cluster promote` first");
+}
+
 }  // namespace
 
 // The key comes first, since the command can be run again until the database has changed.
@@ -237,11 +252,7 @@ std::string leave_cluster(const Target& target) {
   std::optional<Enrolment> enrolment = enrolment_of(target);
   if (glance.confirms_alone || is_founder(home, glance.epoch) || was_unseated(home, glance.epoch))
     enrolment.reset();  // etcd has not listed it
-  if (enrolment) {
-    const Record record = enrolment->client().read().record;
-    if (!is_reserved(record) && (record.members.size() != 1 || !record.members.contains(enrolment->name)))
-      throw Refused("only a cluster's last member can leave it so; remove the others first");
-  }
+  if (enrolment) check_is_last_member(enrolment->client().read().record, enrolment->name, glance);
   if (!home.try_lock()) fail(Errc::busy, target.database.string(), "has a relay; stop that first");
   RealEngine(home.database(), home.directory()).leave();
   if (enrolment) enrolment->client().remove();

@@ -142,9 +142,10 @@ void note_removal(const Enrolment& enrolment, const Name& name) {
   etcd.update([&](Record& removals) { removals.members.try_emplace(name); });
 }
 
+// In this order, since to prove a key absent can take a second.
 bool was_removed(const Enrolment& enrolment) {
-  return is_listed_in(removals_of(enrolment), enrolment.name) &&
-         !is_listed_in(enrolment.client(), enrolment.name);
+  return !is_listed_in(enrolment.client(), enrolment.name) &&
+         is_listed_in(removals_of(enrolment), enrolment.name);
 }
 
 void seize(const Enrolment& enrolment, uint64_t last_epoch) {

@@ -18,6 +18,7 @@ constexpr Time drain_max = std::chrono::seconds(5);
 constexpr Time watch_nap = std::chrono::milliseconds(100);
 constexpr Time lagging_batch_gap = std::chrono::milliseconds(1);
 constexpr Time enrol_gap = std::chrono::milliseconds(500);
+constexpr Time command_patience = std::chrono::seconds(30);
 constexpr Time rival_patience = std::chrono::seconds(3);
 
 RelayOptions options_for_database(RelayOptions options, const std::string& database) {
@@ -26,7 +27,8 @@ RelayOptions options_for_database(RelayOptions options, const std::string& datab
   return options;
 }
 
-Home locked_home(const ServiceOptions& options) {
+// None if another process has it.
+std::optional<Home> try_lock_home(const ServiceOptions& options) {
   const std::string path = options.database;
   Home home(options.database);
   std::string rejoins;  // the id of a database whose whole folder is from before its cluster
@@ -42,9 +44,22 @@ Home locked_home(const ServiceOptions& options) {
     throw Error(Errc::not_found,
                 path + ": there is no such database; to copy it from its primary, give --join");
   }
-  if (!home.try_lock()) throw Error(Errc::busy, path + ": already has a relay");
+  if (!home.try_lock()) return std::nullopt;
   if (!rejoins.empty()) RealEngine(home.database(), home.directory()).join_quorum(rejoins);
   return home;
+}
+
+// A command takes the relay's place while it works, and has no desk.
+Home locked_home(const ServiceOptions& options) {
+  const Time deadline = steady_now() + command_patience;
+  for (bool is_first = true;; is_first = false) {
+    if (std::optional<Home> home = try_lock_home(options)) return std::move(*home);
+    if (ask_relay(Home(options.database), order::status, Time()).has_relay || steady_now() > deadline ||
+        options.engine.handle.interrupted())
+      fail(Errc::busy, options.database.string(), "already has a relay, or a command is at work on it");
+    if (is_first) options.relay.log("the relay waits for a command that is at work on the database");
+    std::this_thread::sleep_for(watch_nap);
+  }
 }
 
 // Where etcd says that the host of this name is, if that is not here.

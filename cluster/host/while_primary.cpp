@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "api/state.h"
+#include "commit/write_gate.h"
 #include "host/glance.h"
 #include "host/home.h"
 #include "net/relay.h"
@@ -148,12 +149,17 @@ std::optional<int> run_on(Database database, Witness& witness, std::vector<std::
   const auto leads = [&] {
     return has_its_name() && database.wait_until_primary({}) && witness.sees_quorum(database);
   };
+  // A primary that waits for a second voter holds its writers, but has not been replaced.
+  const auto holds = [&] {
+    const WriteGate gate(Database::State::engine_behind(database).pager().log());
+    return has_its_name() && gate.is_held() && witness.sees_quorum(database);
+  };
   while (!is_stopping() && has_its_name()) {
     if (!database.wait_until_primary(election_grace / 10) || !leads()) continue;
     const Program program(words);
     for (Time led_at = steady_now(); steady_now() - led_at < election_grace && !is_stopping();) {
       if (const std::optional<int> status = program.status(); status && leads()) return status;
-      if (leads()) {
+      if (leads() || holds()) {
         led_at = steady_now();
       } else if (program.status()) {
         break;  // as a program does that is told not_primary

@@ -22,6 +22,7 @@ class WriteGate {
   bool is_shut() const {
     return awaits_relay(region_) && node_.gate.load() % states == shut;
   }  // more than banned
+  bool is_held() const { return awaits_relay(region_) && node_.gate.load() % states == held; }
   bool admits(Tenure began_in) const { return !is_node(region_) || (is_open() && tenure() == began_in); }
   // Waits through a short ban. Errc::not_primary if the gate stays shut, or the tenure is another.
   // While writes are held it waits until the deadline, and then gives Errc::busy.

@@ -1,4 +1,6 @@
 // Lagging standbys are given a quorum, with the relays started in every order.
+#include <thread>
+
 #include "fleet.h"
 #include "host/glance.h"
 #include "refusals.h"
@@ -70,6 +72,23 @@ TEST_F(Founding, AReplacedPrimaryThatStartsFirstWaitsForTheOthers) {
   EXPECT_FALSE(commits(a_));
   start_with_etcd(b_);
   expect_both_tables(a_, 0, "a, b, c");
+}
+
+TEST_F(Founding, AProgramRunsOnWhileItsPrimaryHoldsTheWriters) {
+  const std::string log = directory_.file("program");
+  const char* script = R"(trap 'echo stopped >"$0"; exit' TERM; echo runs >"$0"; sleep 250 & wait)";
+  const wharf::test::Process command([&] {
+    execute({WHARF_COMMAND, "cluster", "run", a_.path(), "--", "sh", "-c", script, log});
+  });
+  await("the program to run", [&] { return file_text(log) == "runs\n"; });
+  stop_all();
+  start_with_etcd(a_);
+  a_.await_status(1, "does not answer");
+  std::this_thread::sleep_for(std::chrono::milliseconds(1300));  // a ban ends it after a second
+  EXPECT_EQ(file_text(log), "runs\n");
+  b_.expect_command({"promote", "--accept-loss"}, 0, "");
+  start(b_);
+  await("the program to stop", [&] { return file_text(log) == "stopped\n"; });
 }
 
 TEST_F(Founding, ALaterPrimaryTakesOverAQuorumThatHasConfirmedNothing) {

@@ -4,6 +4,7 @@
 #include "files/quorum_file.h"
 #include "fleet.h"
 #include "host/glance.h"
+#include "host/home.h"
 #include "host/real_engine.h"
 #include "net/record_json.h"
 #include "net/tls.h"
@@ -44,6 +45,27 @@ class OneHistory : public testing::Test {
   void start_all(const std::string& status) {
     for (Site* host : {&a_, &b_, &c_}) host->start();
     for (Site* host : {&c_, &b_, &a_}) host->await_status(0, status);
+  }
+  // With every relay stopped.
+  void shrink_to_a() {
+    for (Site* host : {&a_, &b_}) host->start();
+    await("two voters", [&] { return a_.command({"status"}).output.find("voters    a, b") != Name::npos; });
+    a_.expect_command({"remove", "b"}, 0, "has left");
+    for (Site* host : {&a_, &b_}) host->stop();
+  }
+  void expect_program_to_stop_after(const std::function<void()>& fault) {
+    init_quorum();
+    start_all("voters    a, b, c");
+    const std::string log = directory_.file("program");
+    const char* script = R"(trap 'echo stopped >"$0"; exit' TERM; echo runs >"$0"; sleep 250 & wait)";
+    const wharf::test::Process command([&] {
+      execute({WHARF_COMMAND, "cluster", "run", a_.path(), "--", "sh", "-c", script, log});
+    });
+    await("the program to run", [&] {
+      return a_.command({"switch", "--to", "a"}).status == 0 && file_text(log) == "runs\n";
+    });
+    fault();
+    await("the program to stop", [&] { return file_text(log) == "stopped\n"; });
   }
   void take_image() const {
     fs::remove(folder_of(a_) / ".yard.db-door");  // a socket cannot be copied
@@ -151,6 +173,46 @@ TEST_F(OneHistory, ARemovedHostLosesItsOuterMarksAndJoinsAgainWithAnEmptyFolder)
   c_.remove_database();
   c_.start();
   c_.await_status(0, "voters    a, b, c");
+}
+
+TEST_F(OneHistory, ARemovedHostCannotLeaveInThePlaceOfALaterQuorumsFounder) {
+  init_quorum();
+  shrink_to_a();
+  a_.expect_command({"leave"}, 0, "in no cluster");
+  a_.expect_command({"init", "--etcd", etcd_.value().options().endpoints.front()}, 0, "");
+  b_.expect_command({"leave"}, 2, "does not have the commit");
+  a_.expect_command({"leave"}, 0, "in no cluster");
+}
+
+TEST_F(OneHistory, TheLastMemberCannotLeaveWithAnOldDisk) {
+  init_quorum();
+  a_.start();
+  a_.await_status(1, "role      primary");
+  a_.stop();
+  take_image();
+  shrink_to_a();
+  put_back_image();
+  a_.expect_command({"leave"}, 2, "does not have the commit");
+  ASSERT_FALSE(HasFailure());
+  a_.start();
+  await("a promotion", [&] { return a_.command({"promote", "--accept-loss"}).status == 0; });
+  a_.stop();
+  a_.expect_command({"leave"}, 0, "in no cluster");
+}
+
+TEST_F(OneHistory, ARelayThatStartsWaitsForACommandThatHasTakenItsPlace) {
+  a_.expect_command({"init", "--lagging", "--key-out", key_}, 0, "");
+  {
+    Home command(a_.path());
+    wharf::test::Process holder([&] {
+      if (command.try_lock()) command.replace("locked", "");
+      pause();
+    });
+    await("the lock", [&] { return command.read("locked").has_value(); });
+    a_.start();
+    a_.await_log("waits for a command");
+  }
+  a_.await_log("listens on");
 }
 
 TEST_F(OneHistory, TheStatusTellsOfAnEtcdThatIsOutOfSpace) {
@@ -341,18 +403,11 @@ TEST_F(OneHistory, RootWritesNoKeyThroughAUsersLink) {
 }
 
 TEST_F(OneHistory, AProgramIsStoppedOnAPrimaryWhoseRelayHasDied) {
-  init_quorum();
-  start_all("voters    a, b, c");
-  const std::string log = directory_.file("program");
-  const char* script = R"(trap 'echo stopped >"$0"; exit' TERM; echo runs >"$0"; sleep 250 & wait)";
-  const wharf::test::Process command([&] {
-    execute({WHARF_COMMAND, "cluster", "run", a_.path(), "--", "sh", "-c", script, log});
-  });
-  await("the program to run", [&] {
-    return a_.command({"switch", "--to", "a"}).status == 0 && file_text(log) == "runs\n";
-  });
-  a_.kill();
-  await("the program to stop", [&] { return file_text(log) == "stopped\n"; });
+  expect_program_to_stop_after([&] { a_.kill(); });
+}
+
+TEST_F(OneHistory, AProgramIsStoppedOnAPrimaryWhoseRelayStaysPaused) {
+  expect_program_to_stop_after([&] { a_.signal_relay(SIGSTOP); });
 }
 
 TEST_F(OneHistory, ASwitchToADeadPrimaryFails) {
