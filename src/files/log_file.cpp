@@ -113,7 +113,7 @@ std::optional<File> open_needed_log(const platform::Path& path, Access access) {
 
 }  // namespace
 
-File create_log(const File& main, const FileHeader& header, uint32_t& suffix) {
+File create_log(const File& main, FileHeader& header, uint32_t& suffix) {
   INVARIANT(!header.needs_log() && header.closed_is_durable);
   suffix = 0;
   for_each_log(main, header.in_use.log_suffix, [&](const File& found, uint32_t its_suffix) {
@@ -125,7 +125,14 @@ File create_log(const File& main, const FileHeader& header, uint32_t& suffix) {
       give_back_zeros(found);
   });
   for (;; ++suffix) {
-    std::optional<File> log = File::create_like(log_path(main.path(), suffix), main);
+    const platform::Path path = log_path(main.path(), suffix);
+    // If we die, the new log too must lie among the names that are searched.
+    if (suffix > uint64_t{header.in_use.log_suffix} + 1) {
+      if (platform::owner_at(path)) continue;
+      header.in_use.log_suffix = suffix;
+      rewrite_marks(main, header);
+    }
+    std::optional<File> log = File::create_like(path, main);
     if (log && try_hold_log(*log, main) && !is_held_for_another_main(*log, main) && log->has_its_name())
       return std::move(*log);
   }

@@ -21,8 +21,8 @@
 namespace wharf {
 
 // For a first opener whose main file is closed, durably, by `header`. It returns a new log, which it holds, and sets
-// `suffix`.
-platform::File create_log(const platform::File& main, const FileHeader& header, uint32_t& suffix);
+// `suffix`. It may already have recorded that, in the file and in `header`.
+platform::File create_log(const platform::File& main, FileHeader& header, uint32_t& suffix);
 // For the last holder of a log. Processes that died while creating or removing another may have left it empty, and a
 // power cut may have left only zeros of one that a first opener had to pass by.
 void remove_blank_logs(const platform::File& main, uint32_t own_suffix);

@@ -73,6 +73,23 @@ class LastClose : public testing::Test {
   Shared<Board> board_;
 };
 
+TEST_F(LastClose, LeavesNoLogOfAFirstOpenerThatDiedAfterPassingTwoNames) {
+  put_rows(Database::open(path_), "t", rows_);
+  const std::array taken{path_ + "-commits", path_ + "-commits-00000001"};
+  for (const std::string& name : taken) write_file(name, "the user's");
+  ASSERT_TRUE(Child([&] {
+                instrumented::on_step([](std::string_view step) {
+                  if (step == "open.holds_log") raise(SIGKILL);
+                });
+                Database::open(path_);
+              }).is_killed());
+  ASSERT_TRUE(fs::exists(path_ + "-commits-00000002"));
+  for (const std::string& name : taken) fs::remove(name);
+  Database::open(path_).close();
+  EXPECT_FALSE(fs::exists(path_ + "-commits-00000002"));
+  expect_main_file_is_whole();
+}
+
 TEST_F(LastClose, WaitsForTheLocksOfAReapedWorker) {
   Database database = Database::open(path_);
   reap_a_worker_whose_locks_stay();
