@@ -1,6 +1,6 @@
 # Bugs of opens and rights that stay
 
-Models found these. Each was weighed again for 0.7, by reading. No cure below was built, unless its page says so.
+Models found these. Each was weighed again for 0.7.0 and 0.7.1, by reading. No cure below was built, unless its page says so.
 
 ## A reader can lock writers out
 
@@ -10,10 +10,19 @@ and no protocol on that inode can tell a reader from a live handle.
 A lock file that readers cannot open would do. But only the main file's inode is common to all who use it. After that file is deleted, or the main file is renamed, linked or mounted alone, a second session would
 start beside the first, and both would write checkpoints. That trades a stop for a loss. The same holds for the drop-in's program that locks its whole data file (`admitted/drop-in-file-lock-hangs`).
 
+No cure exists while released programs may open the file. By `strace`, a salvage of 0.7.0 holds just one lock on the main file: a shared one, on byte 2^61 + 1. It needs no write access, and relies on that lock to keep the files still.
+Any reader can take the same lock, and the kernel does not say whose it is. An opener that goes past the reader therefore also goes past the salvage, whose result may then lack rows.
+
+A new format could refuse those programs, name a lock file for writers in the header, and go by the main file's locks only when that file is missing. A salvage would then need write access, or have to start again after a change.
+That would move every lock of `attach/`, the door and the log. It was not built.
+
 ## A descriptor outlives a `chmod`
 
 `rights/open-descriptor-outlives-a-chmod`. Linux cannot take a descriptor back. A new log would not help, since the same reader can keep the main file open, and every row reaches that. Likewise a writer that has been shut out
 can still write the main file. Only a new inode shuts them out, which a backup and a restore make.
+
+So a cure must keep later rows off both inodes, or encrypt them, which is a new format. An inode cannot be exchanged under a hard link, a file that is mounted alone, or a paused handle, which would wake and confirm commits in the old one.
+What is left is to refuse every commit after a `chmod` until someone restores a backup, since a process that does not own the file cannot learn who has it open. `rights/open-descriptor-outlives-a-chmod` alone could be passed by a new log, but the row would show at the next checkpoint.
 
 ## A teammate's log misses a grant
 
@@ -39,7 +48,3 @@ The door is also why `shutil.copytree` reports an error for a crashed database's
 ## A filter that kills for a child
 
 `admitted/filter-that-kills-for-a-child-ends-a-restore`. A process cannot read its filter, and it may kill for `fchown` or for `clone`. A restore that makes neither call changes the file's owner or group under every filter, Docker's too.
-
-## An empty log stays
-
-A first opener that dies between creating a log under its third name and recording that leaves an empty file, which later closers do not look for. It takes two paused removers first, and only the simulator has shown it.
