@@ -15,6 +15,18 @@ A recovery does the same for both copies of the log, whether or not a sync fails
 
 **Cost.** One more sync in a first open of a closed file, and one direct read of the live log in a recovery. Neither was timed.
 
-**What is left.** If another program has synced the copy and ignored the error, the kernel tells Wharf nothing. Only reading the whole main file at each open could tell.
-
 **Tests.** `Unstored.PagesOfACopyAreStoredBeforeACommitIsConfirmed` and `Unstored.ACopyOfTheLogIsMendedThoughAnotherProcessHeardOfTheFailure`.
+
+## When another program has taken the error
+
+The kernel then tells Wharf nothing, as `record/copy-whose-failed-sync-was-ignored-takes-commits` showed.
+
+**Fix.** A main file that is known to be stored has a label: an extended attribute that is made of its inode, its time of birth and its last session's tag. A first opener that finds another label
+compares the first 64 MiB with the disk, and stores what differs. It drops the rest from the cache, so no commit rests on bytes that the disk lacks. To compare all would hold up other openers for minutes.
+A stamp in the header was rejected, since reading a copy would then change its bytes.
+
+**Cost.** Three calls in each first open, and two in a session's first commit. After a copy, a restore or a session of an earlier release, the first open reads up to 64 MiB, and the rest of the file starts cold.
+
+**What is left.** A file system with no extended attributes, and a copy that is put over its own original with a label that still fits: by `cp -a`, or with no session's commit between.
+
+**Test.** `UnstoredCopy.IsStoredThoughAnotherProgramHeardOfTheFailure`.

@@ -2,6 +2,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include "base/fail.h"
 #include "operations/fixture.h"
 #include "platform/loop_disk.h"
 
@@ -60,6 +61,24 @@ TEST_F(Unstored, PagesOfACopyAreStoredBeforeACommitIsConfirmed) {
     crash_after(path_, {}, [](Database& database) { put_rows(database, "u", {{"later", "row"}}); });
   });
 }
+
+// The parameter is whether the copy is put over the file that it was taken from.
+class UnstoredCopy : public Unstored, public testing::WithParamInterface<bool> {};
+
+TEST_P(UnstoredCopy, IsStoredThoughAnotherProgramHeardOfTheFailure) {
+  expect_rows_kept_after([&](const LoopDisk& disk) {
+    const std::string saved = dir_.file("saved");
+    put_rows(Database::open(path_), "t", rows_);
+    ASSERT_EQ(std::system(concat("cp -a ", path_, " ", saved).c_str()), 0);
+    put_rows(Database::open(path_), "u", {{"undone", "row"}});
+    ASSERT_EQ(std::system(concat(GetParam() ? "cp " : "mv ", saved, " ", path_).c_str()), 0);
+    unstore(disk, path_, read_file(path_).find(value));
+    EXPECT_NE(sync_file(path_), 0);
+    crash_after(path_, {}, [](Database& database) { put_rows(database, "u", {{"later", "row"}}); });
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(InPlace, UnstoredCopy, testing::Bool());
 
 TEST_F(Unstored, ACopyOfTheLogIsMendedThoughAnotherProcessHeardOfTheFailure) {
   expect_rows_kept_after([&](const LoopDisk& disk) {
