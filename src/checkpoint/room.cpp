@@ -298,16 +298,20 @@ void allocate_spare(const platform::File& file, platform::ByteRange range) {
 platform::ByteRange lend_spare_for_names(const platform::File& file, const FileHeader& header) {
   const Grid grid(header.identity.page_bytes, header.identity.segment_bytes);
   const std::optional<Root> root = read_root(file, grid, header.closed.root);
-  const uint64_t size = file.status().size;
-  const uint64_t bytes =
-      root ? std::min(size - std::min(size, grid.offset_of_block(root->end)), bytes_for_a_name) : 0;
-  if (bytes != 0) {
-    file.errors().attempt("checkpoint.give_back", [&] {
-      file.discard(size - bytes, bytes);
-      file.sync();
-    });
-  }
-  return {size - bytes, bytes};
+  if (!root) return {};
+  const platform::FileStatus before = file.status();
+  const uint64_t least = grid.offset_of_block(root->end);
+  platform::ByteRange lent{before.size, 0};
+  file.errors().attempt("checkpoint.give_back", [&] {
+    // The file may end with a hole, since a spare is put back as low as it can lie.
+    while (lent.size < bytes_for_a_name && lent.offset > least) {
+      lent.offset -= std::min(lent.offset - least, bytes_for_a_name - lent.size);
+      file.discard(lent.offset, before.size - lent.offset);
+      lent.size = before.allocated - std::min(before.allocated, file.status().allocated);
+    }
+    file.sync();
+  });
+  return lent;
 }
 
 void restore_spare(const Region& region, const FileSet& files) {

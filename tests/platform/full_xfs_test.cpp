@@ -16,7 +16,10 @@ void fill(const std::string& path) {
   close(file);
 }
 
-TEST(FullXfs, TakesErasesFromAClosedDatabase) {
+// The parameter is the length of a hole at the file's end, as a session leaves that has put the spare back lower.
+class FullXfs : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(FullXfs, TakesErasesFromAClosedDatabase) {
   if (!LoopDisk::available(LoopDisk::Type::xfs)) GTEST_SKIP() << "XFS cannot be made here";
   const TempDir dir;
   Child child([&] {
@@ -24,6 +27,7 @@ TEST(FullXfs, TakesErasesFromAClosedDatabase) {
     const LoopDisk disk(LoopDisk::Type::xfs, dir.path());
     Rows rows = numbered_rows(10, 100);
     put_rows(Database::open(dir.file()), "t", rows);
+    fs::resize_file(dir.file(), fs::file_size(dir.file()) + GetParam());
     for (uint64_t row = 0; row < 5; ++row) {
       fill(dir.file("filler"));
       EXPECT_EQ(contents_of(dir.file(), {})["t"], rows);
@@ -34,6 +38,8 @@ TEST(FullXfs, TakesErasesFromAClosedDatabase) {
   });
   EXPECT_TRUE(child.succeeds());
 }
+
+INSTANTIATE_TEST_SUITE_P(Holes, FullXfs, testing::Values(0, 1 << 20));
 
 }  // namespace
 }  // namespace wharf::test
