@@ -33,7 +33,7 @@ class LogKeeper {
   // The same in the background, for a commit that has no time left.
   void make_room_later() noexcept;
   // For a commit that got Errc::no_space: makes the log as short as it can be. False if it was already.
-  bool free_disk_space(const Deadline& deadline);
+  bool free_disk_space(const Error& refusal, const Deadline& deadline);
   // Gives free segments, and some of the kept log, back to the file system. False if there were none.
   bool trim_all(const Deadline& deadline);
 

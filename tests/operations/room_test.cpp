@@ -26,6 +26,14 @@ class Checkpoints : public testing::Test {
     put_rows(database, "t", rows);
   }
 
+  static void overwrite(const Database& database, uint64_t first_turn, uint64_t end) {
+    for (uint64_t turn = first_turn; turn < end; ++turn) overwrite(database, turn);
+  }
+
+  static void drop(Database database, const char* table) {
+    database.update([&](Transaction& txn) { txn.drop_table(txn.create_table(table)); });
+  }
+
   void load() const {
     const Database database = open();
     const Rows all = numbered_rows(row_count, 100);
@@ -205,6 +213,13 @@ class SmallDisk : public Checkpoints {
     EXPECT_THAT(insert, FailsWith(Errc::no_space));
   }
 
+  static void fill_last_pages(const Database& database) {
+    const auto insert = [&] {
+      for (uint64_t row = row_count;; ++row) put_rows(database, "t", {{key_of(row), patterned(100, row)}});
+    };
+    EXPECT_THAT(insert, FailsWith(Errc::no_space));
+  }
+
   // It has reserved all the pages for a value, and has filled few. They leave a gap once it is killed.
   std::unique_ptr<Child> stopped_load() const {
     return stop_child_at("txn.queued_image", [&] {
@@ -217,7 +232,7 @@ class SmallDisk : public Checkpoints {
     Database database = open();
     overwrite(database, 0);
     fill_disk();
-    for (uint64_t turn = 1; turn < 1000; ++turn) overwrite(database, turn);
+    overwrite(database, 1, 1000);
     database.checkpoint();
   }
 };
@@ -225,7 +240,7 @@ class SmallDisk : public Checkpoints {
 TEST_F(SmallDisk, TakesOverwritesForEver) {
   on_disk("size=6m", [&] {
     const Database database = open();
-    for (uint64_t turn = 0; turn < 6000; ++turn) overwrite(database, turn);
+    overwrite(database, 0, 6000);
   });
 }
 
@@ -234,7 +249,7 @@ TEST_F(SmallDisk, ThatFillsBeforeASessionsFirstCheckpointTakesOverwritesToo) {
     Database database = open();
     overwrite(database, 0);
     fill_disk();
-    for (uint64_t turn = 1; turn < 300; ++turn) overwrite(database, turn);
+    overwrite(database, 1, 300);
     database.checkpoint();
   });
 }
@@ -246,7 +261,7 @@ TEST_F(SmallDisk, ThatFillsWhileTheLogHasPutOffItsReserveTakesOverwritesOrAClean
       put_rows(database, "t", {{key_of(0), concat(later_commits)}});
       EXPECT_LE(fs::file_size(path_ + "-commits"), segment_stride(options_.geometry.segment_bytes));
       fill_disk();
-      for (uint64_t turn = 0; turn < later_commits; ++turn) overwrite(database, turn);
+      overwrite(database, 0, later_commits);
       database.close();
       EXPECT_FALSE(fs::exists(path_ + "-commits"));
       fs::remove(dir_.file("other"));
@@ -282,7 +297,7 @@ TEST_F(SmallDisk, ThatFillsAfterASparseCopyTakesOverwrites) {
   on_disk("size=12m", [&] {
     {
       Database database = open();
-      for (uint64_t turn = 0; turn < 1000; ++turn) overwrite(database, turn);
+      overwrite(database, 0, 1000);
       compact(database, {.pace = full_speed});
     }
     const std::string original = std::exchange(path_, dir_.file("copy"));
@@ -300,7 +315,21 @@ TEST_F(SmallDisk, TakesOverwritesAfterSessionsThatWereRefusedAndDied) {
     for (int session = 0; session < 2; ++session)
       crash_after(path_, options_, [&](Database& database) { insert_until_full(database, 40); });
     const Database database = open();
-    for (uint64_t turn = 0; turn < 20; ++turn) overwrite(database, turn);
+    overwrite(database, 0, 20);
+  });
+}
+
+// The hook leaves the shared state as a sweep does that gets a segment between a refusal and its cure.
+TEST_F(SmallDisk, TakesAnOverwriteThoughAnotherHasFoundRoomInTheLogSinceItsRefusal) {
+  on_disk("size=12m", [&] {
+    fill_disk();
+    const Database database = open();
+    const Pager witness(path_, options_);
+    instrumented::on_step([&](std::string_view step) {
+      if (step == "commit.disk_full") witness.log().region()->segments.lacks_space.set(0);
+    });
+    EXPECT_NO_THROW(overwrite(database, 0));
+    instrumented::on_step(nullptr);
   });
 }
 
@@ -310,7 +339,7 @@ TEST_F(SmallDisk, ThatIsFullTakesOverwritesBesideAPausedWriter) {
     const std::unique_ptr<Child> writer = stop_child_at("flush.before_write", [&] { overwrite(open(), 0); });
     overwrite(database, 1);
     fill_disk();
-    for (uint64_t turn = 2; turn < 1000; ++turn) overwrite(database, turn);
+    overwrite(database, 2, 1000);
   });
 }
 
@@ -334,7 +363,7 @@ TEST_P(SmallDiskAndALateCompaction, ThatDiesAfterItsCallLeavesCommitsTheirRoom) 
       Database database = open();
       put_rows(database, "old", numbered_rows(600, 900));
       database.checkpoint();
-      database.update([](Transaction& txn) { txn.drop_table(txn.create_table("old")); });
+      drop(database, "old");
     }
     Child compactor([&] {
       instrumented::on_step([is_late = false](std::string_view step) mutable {
@@ -362,7 +391,7 @@ TEST_P(SmallDiskAndALateCompaction, ThatDiesAfterItsCallLeavesCommitsTheirRoom) 
               blocks_to_keep(witness.log().region(), {}) * 9 / 10);  // which counts a refused commit too
     fill_disk();
     database.checkpoint();
-    for (uint64_t turn = 0; turn < 300; ++turn) overwrite(database, turn);
+    overwrite(database, 0, 300);
     database.checkpoint();
   });
 }
@@ -378,7 +407,7 @@ TEST_F(SmallDisk, HasRoomForThePagesThatAKilledCompactionHadDropped) {
     put_rows(database, "kept", numbered_rows(2000, 900));
     put_rows(database, "old", numbered_rows(4000, 900));
     database.checkpoint();
-    database.update([](Transaction& txn) { txn.drop_table(txn.create_table("old")); });
+    drop(database, "old");
     stop_child_at("compact.dropped_groups", [&] {
       Database own = open();
       compact(own, {.pace = full_speed});
@@ -444,7 +473,7 @@ class SmallDiskThatIsFull : public SmallDisk {
         for (uint64_t row = 0; row < old_rows; ++row)
           put_rows(database, "old", {{key_of(row), patterned(9000, row)}});
         put_rows(database, "above", numbered_rows(1000, 100));
-        database.update([](Transaction& txn) { txn.drop_table(txn.create_table("old")); });
+        drop(database, "old");
         database.checkpoint();
         before_ = contents_of(database.snapshot());
       }
@@ -472,6 +501,21 @@ class SmallDiskThatIsFull : public SmallDisk {
 
   void expect_rows_as_before() const {
     EXPECT_TRUE(contents_of(path_, {.read_only = true, .read_alone_if_full = true}) == before_);
+  }
+
+  // Each gets further than the last, by one in `share` of its steps.
+  void kill_compactions(int share) const {
+    for (int steps = 1; steps < 2000; steps += 1 + steps / share) {
+      ASSERT_TRUE(Child([&] {
+                    std::atomic left = steps;
+                    instrumented::on_step([&](std::string_view) {
+                      if (--left == 0) raise(SIGKILL);
+                    });
+                    open_and_compact();
+                    raise(SIGKILL);
+                  }).is_killed());
+      expect_rows_as_before();
+    }
   }
 
   Contents before_;
@@ -638,10 +682,7 @@ TEST_F(SmallDisk, WithNoFreePageTakesTheEraseOfALongRange) {
     Database database = open();
     for (const uint64_t rows_each : {100, 1}) insert_until_full(database, rows_each);
     fill_disk();
-    const auto fill_last_pages = [&] {
-      for (uint64_t row = row_count;; ++row) put_rows(database, "t", {{key_of(row), patterned(100, row)}});
-    };
-    EXPECT_THAT(fill_last_pages, FailsWith(Errc::no_space));
+    fill_last_pages(database);
     database.update([](Transaction& txn) {
       txn.erase(txn.create_table("t"), Range{key_of(0), key_of(9000)});
     });
@@ -702,10 +743,7 @@ TEST_F(SmallDisk, ThatIsFullIsCompactedAfterALargePutWasRefused) {
           put_rows(database, "t", {{"large", patterned(2 << 20, 0)}});
         },
         FailsWith(Errc::no_space));
-    const auto fill_last_pages = [&] {
-      for (uint64_t row = row_count;; ++row) put_rows(database, "t", {{key_of(row), patterned(100, row)}});
-    };
-    EXPECT_THAT(fill_last_pages, FailsWith(Errc::no_space));
+    fill_last_pages(database);
     compact(database, {.pace = full_speed});
   });
 }
@@ -740,19 +778,8 @@ TEST_F(SmallDiskThatIsFull, IsCompactedThoughItHasFewFreePages) {
       return false;
     };
     EXPECT_TRUE(has_erased_bytes());
-    const auto run = [&] { return open_and_compact(); };
-    for (int steps = 1; steps < 2000; steps += 1 + steps / 4) {
-      ASSERT_TRUE(Child([&] {
-                    std::atomic left = steps;
-                    instrumented::on_step([&](std::string_view) {
-                      if (--left == 0) raise(SIGKILL);
-                    });
-                    run();
-                    raise(SIGKILL);
-                  }).is_killed());
-      expect_rows_as_before();
-    }
-    EXPECT_LT(run().file_bytes_after, size_before_ - (400 << 10));
+    kill_compactions(4);
+    EXPECT_LT(open_and_compact().file_bytes_after, size_before_ - (400 << 10));
     EXPECT_FALSE(fs::exists(path_ + "-commits"));
     EXPECT_FALSE(has_erased_bytes());
     expect_rows_as_before();
@@ -780,7 +807,7 @@ TEST_F(SmallDiskThatIsFull, TakesCommitsThatChangeMoreGroupsThanTheReserveHolds)
   on_disk("size=24m", [&] {
     {
       Database database = open();
-      database.update([](Transaction& txn) { txn.drop_table(txn.create_table("t")); });
+      drop(database, "t");
       for (uint64_t row = 0; row < 600; ++row) {
         for (const char* table : {"kept", "old"})
           put_rows(database, table, {{key_of(row * 337 % 600), patterned(200, row)}});
@@ -794,19 +821,9 @@ TEST_F(SmallDiskThatIsFull, TakesCommitsThatChangeMoreGroupsThanTheReserveHolds)
       for (uint64_t row = 0; row < 600; row += 30) txn.erase(txn.create_table("kept"), key_of(row));
     });
     for (uint64_t row = 0; row < 600; row += 30) before_["kept"].erase(key_of(row));
-    open().update([](Transaction& txn) { txn.drop_table(txn.create_table("old")); });
+    drop(open(), "old");
     before_.erase("old");
-    for (int steps = 1; steps < 2000; steps += 1 + steps / 2) {
-      ASSERT_TRUE(Child([&] {
-                    std::atomic left = steps;
-                    instrumented::on_step([&](std::string_view) {
-                      if (--left == 0) raise(SIGKILL);
-                    });
-                    open_and_compact();
-                    raise(SIGKILL);
-                  }).is_killed());
-      expect_rows_as_before();
-    }
+    kill_compactions(2);
     EXPECT_LT(less_spare(open_and_compact().file_bytes_after, path_), size_before_ * 3 / 4);
     expect_rows_as_before();
     fs::remove(dir_.file("other"));
@@ -826,7 +843,7 @@ TEST_F(SmallDisk, ThatIsFullLetsAFileOfLessThanOneGroupDropATable) {
       ASSERT_EQ(check(database).free_pages, 0);
     }
     fill_disk();
-    Database::open(path).update([](Transaction& txn) { txn.drop_table(txn.create_table("old")); });
+    drop(Database::open(path), "old");
     fs::remove(dir_.file("other"));
     EXPECT_TRUE(contents_of(path, {}) == (Contents{{"kept", rows}}));
   });
@@ -901,7 +918,7 @@ TEST_F(SmallDisk, ThatIsFullAfterACrashTakesOnlyWhatItCanCheckpoint) {
     fill_disk();
     insert_until_full(database, 10);
     database.checkpoint();
-    for (uint64_t turn = 0; turn < 100; ++turn) overwrite(database, turn);
+    overwrite(database, 0, 100);
   });
 }
 
@@ -941,7 +958,7 @@ TEST_F(SmallDisk, ThatIsFullHasRoomInTheLogForTheRootsOfAWholeSweep) {
   options_.geometry.segment_bytes = 16 << 10;
   on_disk("size=16m", [&] {
     Database database = open();
-    for (uint64_t turn = 0; turn < 400; ++turn) overwrite(database, turn);
+    overwrite(database, 0, 400);
     fill_disk();
     database.checkpoint();
     overwrite(database, 0);

@@ -109,7 +109,8 @@ TEST_F(SegmentsTest, ACommitOnAFullDiskWaitsForNoSweepIfANewHeaderFreesSegments)
   reset.raise(swept_to);
   region_->segments.lacks_space.set(1);
 
-  EXPECT_TRUE(lane->committer().free_disk_space(pager_.deadline()));
+  EXPECT_TRUE(
+      lane->committer().free_disk_space(Error(Errc::no_space, "the disk is full"), pager_.deadline()));
   EXPECT_EQ(reset.reusable_below(), generation_of(swept_to));
   EXPECT_LE(region_->checkpoint.sweep.awaited.load(), swept_to);
 }
