@@ -1,5 +1,6 @@
 #include "records/catalogue.h"
 
+#include <algorithm>
 #include <random>
 #include <utility>
 
@@ -56,6 +57,15 @@ Layout locate(Snapshot& snapshot, const Schema& schema) {
   return layout;
 }
 
+// An index that a salvage doubts stays ready in its row, or it would pass for a new one, which refuses no write.
+Schema with_stored_readiness(Snapshot& snapshot, Table catalogue, Schema schema) {
+  const std::optional<Bytes> row = snapshot.peek(catalogue, schema.name);
+  if (!row) return schema;
+  for (const Index& old : decode_schema(schema.name, *row).indexes)
+    std::ranges::replace(schema.indexes, Index{old.columns, old.unique, false}, old);
+  return schema;
+}
+
 }  // namespace
 
 Schema decode_schema(std::string_view name, Bytes row) {
@@ -105,7 +115,8 @@ std::optional<Layout> read_layout(Snapshot& snapshot, std::string_view name) {
 }
 
 void store_schema(Transaction& transaction, const Schema& schema) {
-  transaction.put(transaction.create_table(catalogue_name), schema.name, encode(schema));
+  const Table catalogue = transaction.create_table(catalogue_name);
+  transaction.put(catalogue, schema.name, encode(with_stored_readiness(transaction, catalogue, schema)));
   transaction.create_table(rows_table_name(schema));
   for (const Index& index : schema.indexes) transaction.create_table(index_table_name(schema, index));
 }

@@ -97,7 +97,9 @@ std::optional<Error> narrow(Transaction& transaction, const Gap& gap) {
       return std::nullopt;
     } catch (const Error& error) {
       if (error.code() != Errc::constraint && error.code() != Errc::limit_exceeded) throw;
-      remove_indexes(transaction, layout, unready);
+      std::set<size_t> refused = unready;
+      std::erase_if(refused, [&](size_t other) { return other != index && layout.salvaged.contains(other); });
+      remove_indexes(transaction, layout, refused);
       return refusal_of(schema, index, error);
     }
   }

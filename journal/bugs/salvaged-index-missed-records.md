@@ -10,3 +10,9 @@ The entries stay until then, so a program of 0.7.0 is no worse off on such a cop
 **Test.** `records.RecordTables.AnIndexThatASalvageDoubtsIsBuiltAgain`, which fails without the fix.
 
 **Cost.** One read for each index when a process first meets a schema.
+
+## Any change of schema forgot the doubt
+
+Another tester, also a model, found this in that fix. After a new column, the unique index took a duplicate, and the next full definition removed it.
+The doubted index was stored as not ready, and so passed for a new one, which refuses no write. A stored index now never goes back to that state.
+The fixer found that a definition with an impossible new index also removed the doubted ones that it named. They now stay. The same test covers both.

@@ -392,8 +392,11 @@ TEST_F(RecordTables, AnIndexThatASalvageDoubtsIsBuiltAgain) {
     ASSERT_FALSE(salvage(other.file(), other.file("copy")).losses.empty());
     db = Database::open(other.file("copy"));
     const Records saved = define("note text");
-    const std::vector<Values> all = find(saved);
+    std::vector<Values> all = find(saved);
     EXPECT_THAT([&] { find(saved, {.where = {{"name", all[0][1]}}}); }, testing::Throws<Error>());
+    EXPECT_THAT([&] { insert(saved, {{"name", all[0][1]}}); }, FailsWith(Errc::corrupt, "unique(name)"));
+    all = find(define("flag integer"));
+    EXPECT_THAT([&] { define(definition + ", unique(note)"); }, FailsWith(Errc::constraint, "not added"));
     EXPECT_THAT([&] { insert(saved, {{"name", all[0][1]}}); }, FailsWith(Errc::corrupt, "unique(name)"));
     define(definition);
     for (const Values& record : all)
