@@ -58,6 +58,18 @@ bool is_vacuuming(sqlite3* connection) {
   return std::string_view(sqlite3_db_name(connection, last)).starts_with("vacuum_");
 }
 
+bool is_vacuum(const char* sql) {
+  for (std::string_view rest = sql != nullptr ? sql : ""; !rest.empty();) {
+    if (rest.front() >= 'A') return sqlite3_strnicmp(rest.data(), "vacuum", 6) == 0;
+    const std::string_view end = rest.starts_with("--")   ? "\n"
+                                 : rest.starts_with("/*") ? "*/"
+                                                          : rest.substr(0, 1);
+    if (rest.find(end) == std::string_view::npos) break;
+    rest.remove_prefix(rest.find(end) + end.size());
+  }
+  return false;
+}
+
 bool has_other_files(sqlite3* connection) {
   constexpr int first_attached = 2;
   return sqlite3_db_name(connection, first_attached) != nullptr ||
@@ -80,6 +92,8 @@ Intent Forecast::begin(sqlite3* connection) {
   }
   if (sqlite3_stmt_readonly(statement) == 0) {
     is_unsure_ = has_other_files(connection);
+    // Before its BEGIN it only loads the schema.
+    if (stands_alone && is_vacuum(sqlite3_sql(statement))) return Intent::reads;
     if (!is_unsure_ || was_refused) return Intent::writes;
     if (is_vacuuming(connection)) return Intent::reads;
   }
