@@ -8,6 +8,7 @@
 namespace wharf::sqlite {
 namespace {
 
+constexpr int control_finding_file = 0x77686172;  // far above SQLite's own
 constexpr size_t kept_journal_bytes = 1 << 20;
 constexpr Bytes mark_after_super_journal = "\xd9\xd5\x05\xf9\x20\xa1\x63\xd7";
 
@@ -49,6 +50,8 @@ constexpr sqlite3_io_methods main_methods{
     .xCheckReservedLock = [](sqlite3_file*, int* is_held) { return *is_held = 0, SQLITE_OK; },
     .xFileControl =
         [](sqlite3_file* file, int operation, void* argument) {
+          if (operation == control_finding_file)
+            return *static_cast<sqlite3_file**>(argument) = file, SQLITE_OK;
           return guarded(SQLITE_IOERR, [&] { return main_of(file).control(operation, argument); });
         },
     .xSectorSize = [](sqlite3_file*) { return 512; },
@@ -94,6 +97,7 @@ constexpr sqlite3_io_methods journal_methods = [] {
     return guarded(SQLITE_IOERR_TRUNCATE, [&] { return main_of(file).journal().resize(size), SQLITE_OK; });
   };
   methods.xFileSize = [](sqlite3_file* file, sqlite3_int64* size) {
+    main_of(file).note_call();  // as a rollback begins
     return *size = std::ssize(main_of(file).journal()), SQLITE_OK;
   };
   methods.xLock = methods.xUnlock = [](sqlite3_file*, int) { return SQLITE_OK; };
@@ -107,8 +111,10 @@ void open_main_file(const char* path, int flags, sqlite3_file* file) {
   *static_cast<File*>(file) = {{&main_methods}, new MainFile(path, flags)};
 }
 
-bool is_on_wharf(const sqlite3_file* main) {
-  return main->pMethods == &main_methods;
+sqlite3_file* wharf_file_in(sqlite3_file* main) {
+  sqlite3_file* found = nullptr;
+  main->pMethods->xFileControl(main, control_finding_file, static_cast<void*>(&found));
+  return found;
 }
 
 // A file control would take the main database's mutex, and to wait for that SQLite lets go of the calling file's.
@@ -116,7 +122,7 @@ MainFile* main_file_of(sqlite3* connection) {
   const char* const name = sqlite3_db_filename(connection, nullptr);
   if (name == nullptr || *name == '\0') return nullptr;
   sqlite3_file* const main = sqlite3_database_file_object(sqlite3_filename_journal(name));
-  return is_on_wharf(main) ? &main_of(main) : nullptr;
+  return main->pMethods == &main_methods ? &main_of(main) : nullptr;
 }
 
 void open_journal(sqlite3_file* main, sqlite3_file* file) {

@@ -15,7 +15,8 @@ struct File : sqlite3_file {
 };
 
 void open_main_file(const char* path, int flags, sqlite3_file* file);
-bool is_on_wharf(const sqlite3_file* main);
+sqlite3_file* wharf_file_in(
+    sqlite3_file* main);  // which a program's own VFS may wrap; null if it is not on Wharf
 MainFile* main_file_of(sqlite3* connection);  // null unless its main database is on Wharf
 void open_journal(sqlite3_file* main, sqlite3_file* file);
 

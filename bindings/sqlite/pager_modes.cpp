@@ -34,6 +34,19 @@ PagerFlags* pager_of(const char* path) {
   return static_cast<PagerFlags*>(pager);
 }
 
+// What an automatic extension attaches to the trial inherits this. Being a copy, it shares no cache with the calling file.
+const sqlite3_vfs& vfs_of_trial() {
+  static sqlite3_vfs copy;
+  static std::once_flag once;
+  std::call_once(once, [] {
+    const sqlite3_vfs* const usual = sqlite3_vfs_find(nullptr);
+    copy = usual == sqlite3_vfs_find("wharf") ? *usual : *sqlite3_vfs_find("unix");
+    copy.zName = "wharf-trial";
+    sqlite3_vfs_register(&copy, 0);
+  });
+  return copy;
+}
+
 // Tries each flag on a database in memory. Every pager lies at the same distance before its file.
 bool flags_work(uintptr_t distance) {
   // The assertions of a debugging build know that a sealed file is not temporary.
@@ -42,21 +55,27 @@ bool flags_work(uintptr_t distance) {
     return false;
   sqlite3* opened = nullptr;
   const int code =
-      sqlite3_open_v2(":memory:", &opened, SQLITE_OPEN_READWRITE | SQLITE_OPEN_PRIVATECACHE, "unix");
+      sqlite3_open_v2(":memory:", &opened, SQLITE_OPEN_READWRITE | SQLITE_OPEN_PRIVATECACHE | SQLITE_OPEN_URI,
+                      vfs_of_trial().zName);
   const std::unique_ptr<sqlite3, int (*)(sqlite3*)> trial(opened, sqlite3_close);
   char* file = nullptr;
   if (code != SQLITE_OK ||
       sqlite3_file_control(opened, "main", SQLITE_FCNTL_FILE_POINTER, static_cast<void*>(&file)) != SQLITE_OK)
     return false;
+  // The program's automatic extensions have set it up, and may have attached files.
+  sqlite3_set_authorizer(opened, nullptr, nullptr);
+  sqlite3_db_config(opened, SQLITE_DBCONFIG_DEFENSIVE, 0, nullptr);
+  const auto run = [&](const char* sql) { sqlite3_exec(opened, sql, nullptr, nullptr, nullptr); };
+  if (sqlite3_get_autocommit(opened) == 0) run("rollback");
+  run("pragma main.journal_mode = memory");
   PagerFlags& flags = *reinterpret_cast<PagerFlags*>(file - distance);
-  if (flags.vfs != sqlite3_vfs_find("unix") || flags.journal_mode != journal_memory ||
-      flags.is_temporary != 1 || flags.is_in_memory != 1 || flags.lock != SQLITE_LOCK_EXCLUSIVE ||
-      flags.has_counted_change != 1)
+  if (flags.vfs != &vfs_of_trial() || flags.journal_mode != journal_memory || flags.is_temporary != 1 ||
+      flags.is_in_memory != 1 || flags.lock != SQLITE_LOCK_EXCLUSIVE || flags.has_counted_change != 1)
     return false;
-  sqlite3_exec(opened, "pragma journal_mode = off; pragma locking_mode = normal", nullptr, nullptr, nullptr);
+  run("pragma main.journal_mode = off; pragma main.locking_mode = normal");
   if (flags.journal_mode != journal_off || flags.is_exclusive != 1) return false;
   flags.is_temporary = 0;
-  apply_pragma(opened, "pragma locking_mode = normal");
+  apply_pragma(opened, "pragma main.locking_mode = normal");
   flags.is_temporary = 1;
   return std::exchange(flags.is_exclusive, 1) == 0;
 }

@@ -70,10 +70,10 @@ int open(sqlite3_vfs* /*vfs*/, const char* path, sqlite3_file* file, int flags, 
   file->pMethods = nullptr;
   if (path != nullptr && (flags & SQLITE_OPEN_MAIN_DB) != 0)
     return guarded(SQLITE_CANTOPEN, [&] { return open_database(path, file, flags, granted); });
-  if (path != nullptr && (flags & (SQLITE_OPEN_MAIN_JOURNAL | SQLITE_OPEN_WAL)) != 0 &&
-      is_on_wharf(sqlite3_database_file_object(path))) {
+  const bool is_journal = path != nullptr && (flags & (SQLITE_OPEN_MAIN_JOURNAL | SQLITE_OPEN_WAL)) != 0;
+  if (sqlite3_file* const main = is_journal ? wharf_file_in(sqlite3_database_file_object(path)) : nullptr) {
     if ((flags & SQLITE_OPEN_WAL) != 0) return SQLITE_CANTOPEN;  // commits there would not be in the database
-    open_journal(sqlite3_database_file_object(path), file);
+    open_journal(main, file);
     if (granted != nullptr) *granted = flags;
     return SQLITE_OK;
   }

@@ -13,3 +13,8 @@ Testers, which are models, found these in 0.7.0. With a main database that is no
 **Tests.** `sqlite.Neighbours.ExclusiveLocking*`, `CommitsToAnAttachedFileDuringAQueryAreStoredAndCounted` and `AFailedStatementLeavesNoRowsWithTheJournalOff` fail without the fix. They pass on SQLite 3.40.1 and 3.53.2. Four older tests expected an error and then the right answer, and now demand the right answer at once.
 
 **Left open.** Between `BEGIN IMMEDIATE` and the first change SQLite calls the file for nothing, and the file must not pass for temporary, or its commit would not be stored. `journal_mode=OFF` there makes the commit fail. The exclusive mode there, and then a rollback with no change, keeps the turn until that connection next commits or closes.
+
+A tester found that an unused `COMMIT` in `journal_mode=PERSIST` does the same, and so does a neighbour in a shared cache that attaches in that gap.
+A rollback with changes set the mode back too late to unlock, which showed beside an open query. It now does so as it first looks at the journal (`ExclusiveLockingKeepsNoTurnAfterARollbackDuringAQuery`), unless SQLite keeps that in memory.
+
+One cure for the gap was weighed from SQLite's source, and not built. The file could stay marked as temporary until the first change. But SQLite then opens its journal in memory, and stores no page. To hear of that change, Wharf would have to plant an open journal in the pager, and a mistake there would lose commits.

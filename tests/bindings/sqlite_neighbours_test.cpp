@@ -1,6 +1,7 @@
 // Databases on Wharf beside SQLite's own files, and beside programs that lack the extension.
 #include <sys/stat.h>
 
+#include <bit>
 #include <fstream>
 #include <future>
 
@@ -134,6 +135,18 @@ TEST_F(Neighbours, ExclusiveLockingMissesAFileThatWasOnlyEverLockedAfterAnother)
   EXPECT_EQ(sql.number("pragma ours.user_version"), 7);
 }
 
+TEST_F(Neighbours, ExclusiveLockingKeepsNoTurnAfterARollbackDuringAQuery) {
+  SqlConnection sql(":memory:", "unix");
+  sql.run("attach 'file:" + dir_.file() + "?vfs=wharf' as ours; begin; update t set n = 1");
+  sqlite3_stmt* query = nullptr;
+  ASSERT_EQ(sqlite3_prepare_v2(sql.get(), "select n from t", -1, &query, nullptr), SQLITE_OK);
+  EXPECT_EQ(sqlite3_step(query), SQLITE_ROW);
+  sql.run("pragma locking_mode = exclusive; rollback; pragma locking_mode = exclusive");
+  sqlite3_finalize(query);
+  connect(0).run("update t set n = n + 2");
+  EXPECT_EQ(sql.number("select sum(n) from t"), 2000);
+}
+
 TEST_F(Neighbours, ExclusiveLockingMissesASharedCache) {
   int64_t version = 0;
   for (const std::string meanwhile : {"select 1", "select n from t", "update t set n = 1"}) {
@@ -171,6 +184,37 @@ TEST_F(Neighbours, CommitsToAnAttachedFileDuringAQueryAreStoredAndCounted) {
   sqlite3_finalize(query);
   connect(0).run("update t set n = 2");
   EXPECT_EQ(sql.number("select sum(n) from t"), 2000);
+}
+
+TEST_F(Neighbours, AnAutomaticExtensionDoesNotStopAnAttachment) {
+  const auto set_up = [](sqlite3* opened, char**, const sqlite3_api_routines*) {
+    sqlite3_exec(opened, "pragma journal_mode = off; begin; create table u(n)", nullptr, nullptr, nullptr);
+    sqlite3_db_config(opened, SQLITE_DBCONFIG_DEFENSIVE, 1, nullptr);
+    const auto judge = [](void*, int action, auto...) {
+      return action == SQLITE_PRAGMA ? SQLITE_DENY : SQLITE_OK;
+    };
+    return sqlite3_set_authorizer(opened, judge, nullptr);
+  };
+  const auto extension = std::bit_cast<void (*)()>(+set_up);
+  sqlite3_auto_extension(extension);
+  const SqlConnection sql(":memory:", "unix");
+  EXPECT_EQ(code_of(sql, "attach 'file:" + dir_.file() + "?vfs=wharf' as ours; update t set n = 1; commit"),
+            SQLITE_OK);
+  sqlite3_cancel_auto_extension(extension);
+  EXPECT_EQ(sum(), 1000);
+}
+
+TEST_F(Neighbours, AnAutomaticExtensionMayAttachAFile) {
+  static const std::string attach = "attach 'file:" + dir_.file() + "?cache=shared' as ours; select n from t";
+  const auto extension = std::bit_cast<void (*)()>(+[](sqlite3* opened, char**, const sqlite3_api_routines*) {
+    return sqlite3_exec(opened, attach.c_str(), nullptr, nullptr, nullptr);
+  });
+  sqlite3_vfs_register(sqlite3_vfs_find("wharf"), 1);
+  sqlite3_auto_extension(extension);
+  EXPECT_NO_THROW(SqlConnection(":memory:").run("update t set n = 1"));
+  sqlite3_cancel_auto_extension(extension);
+  sqlite3_vfs_register(sqlite3_vfs_find("unix"), 1);
+  EXPECT_EQ(sum(), 1000);
 }
 
 TEST_F(Neighbours, AFailedStatementLeavesNoRowsWithTheJournalOff) {
@@ -224,6 +268,7 @@ TEST_F(Neighbours, AProgramsOwnVfsMayWrapOurs) {
             "?vfs=wrapper' as ours; select n from t");
   SqlConnection(dir_.file(), "wrapper").run("update t set n = 1");
   EXPECT_EQ(guest.number("select sum(n) from t"), 1000);
+  EXPECT_FALSE(fs::exists(dir_.file() + "-journal"));
 }
 
 // That rollback makes SQLite forget its schemas.
