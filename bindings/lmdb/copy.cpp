@@ -2,6 +2,7 @@
 // compact.
 #include <csignal>
 
+#include "lmdb/cluster_wait.h"
 #include "lmdb/environment.h"
 #include "wharf/files.h"
 
@@ -53,7 +54,7 @@ void load_and_close(Database target, Snapshot snapshot) {
 
 Snapshot snapshot_to_copy(MDB_env& env, unsigned flags) {
   if ((flags & ~unsigned{MDB_CP_COMPACT}) != 0) refuse(EINVAL, "a flag is unknown");
-  return env.opened().snapshot();
+  return timely_snapshot(env.opened());
 }
 
 // As try_write_all, but a pipe with no reader only gives EPIPE. A signal that was pending before stays so.

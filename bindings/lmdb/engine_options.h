@@ -2,6 +2,7 @@
 
 #include "common/environment.h"
 #include "common/label.h"
+#include "lmdb/cluster_wait.h"
 #include "wharf/options.h"
 
 namespace wharf::lmdb {
@@ -10,6 +11,7 @@ namespace wharf::lmdb {
 inline Options engine_options(bool read_only = false) {
   return {.read_only = read_only,
           .timeout = std::chrono::nanoseconds::max(),
+          .interrupted = is_snapshot_overdue,
           .allow_network_file_system = environment_allows_network_file_system(),
           .use_socket = sandbox_allows_sockets(),
           .local_reads = local_reads_from_environment(),

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "lmdb/abandoned.h"
+#include "lmdb/cluster_wait.h"
 #include "lmdb/prepare.h"
 #include "lmdb/temporary.h"
 
@@ -37,7 +38,7 @@ void open(MDB_env& env, const char* path, unsigned flags, mode_t mode) {
   if ((flags & ~opening_flags) != 0) refuse(EINVAL, "a flag is unknown");
   Database database = env.files.emplace(path, flags, mode).open_database();
   // Only if need be, since opening must not wait for a writer.
-  if ((flags & MDB_RDONLY) == 0 && !is_prepared(database.snapshot())) {
+  if ((flags & MDB_RDONLY) == 0 && !is_prepared(timely_snapshot(database))) {
     try {
       env.is_unused = prepare(database.begin_exclusive(), env.map_bytes);
     } catch (const Error& error) {
@@ -45,7 +46,7 @@ void open(MDB_env& env, const char* path, unsigned flags, mode_t mode) {
       env.awaits_preparing = true;
     }
   }
-  Snapshot snapshot = database.snapshot();
+  Snapshot snapshot = timely_snapshot(database);
   env.handles = std::vector<Handle>(size_t{env.named_max} + unnamed_dbi + 1);
   env.handles[unnamed_dbi].open = true;
 
@@ -66,7 +67,7 @@ int reading(MDB_env* env, const auto& read) {
   return guarded([&] {
     Database& database = required(env).opened();
     MDB_txn txn(*env, true);
-    txn.family.reader = &txn.family.snapshot.emplace(database.snapshot());
+    txn.family.reader = &txn.family.snapshot.emplace(timely_snapshot(database));
     return read(&txn);
   });
 }

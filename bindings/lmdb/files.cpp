@@ -6,6 +6,7 @@
 #include <random>
 #include <tuple>
 
+#include "api/for_bindings.h"
 #include "lmdb/engine_options.h"
 #include "wharf/files.h"
 
@@ -67,6 +68,8 @@ Files::Files(const char* path, unsigned flags, mode_t mode)
       real_folder_(Descriptor::open(behind_links(data_path_).parent_path(), O_PATH | O_DIRECTORY)) {}
 
 Descriptor Files::open_data(mode_t mode) const {
+  if ((flags_ & MDB_RDONLY) == 0 && eaccess(data_path_.c_str(), F_OK) != 0 && errno == ENOENT)
+    check_may_create_database(data_path_);
   return Descriptor::open(data_path_, (flags_ & MDB_RDONLY) != 0 ? O_RDONLY : O_RDWR | O_CREAT, mode);
 }
 

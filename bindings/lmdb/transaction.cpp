@@ -4,6 +4,7 @@
 #include <array>
 
 #include "lmdb/abandoned.h"
+#include "lmdb/cluster_wait.h"
 #include "lmdb/handles.h"
 #include "lmdb/prepare.h"
 #include "lmdb/temporary.h"
@@ -27,7 +28,7 @@ void leave_slots_for_writers(MDB_env& env) {
 Snapshot take_snapshot(MDB_env& env) {
   leave_slots_for_writers(env);
   try {
-    return env.opened().snapshot();
+    return timely_snapshot(env.opened());
   } catch (const Error& error) {
     if (error.code() == Errc::limit_exceeded) refuse(MDB_READERS_FULL, error.what());
     throw;

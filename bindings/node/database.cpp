@@ -26,23 +26,25 @@ napi_value open(const Call& call) {
   const std::shared_ptr<napi_ref__> receiver(
       call.get<napi_ref>(napi_create_reference, call[3], 1),
       [env = call.env](napi_ref ref) { napi_delete_reference(env, ref); });
-  return in_background(call, [path, options, receiver]() -> Finish {
-    const auto handle = std::make_shared<Handle>();
+  const auto handle = std::make_shared<Handle>();
+  const auto work = [path, options, receiver, handle]() -> Finish {
     const auto is_abandoned = [](void* of) -> int { return static_cast<Handle*>(of)->is_abandoned; };
     check(wharf_options_set_interrupted(options.get(), is_abandoned, handle.get()));
     wharf_db* db = nullptr;
     check(wharf_open(path.c_str(), options.get(), &db));
-    handle->db.reset(db);
-    wharf_txn* first = nullptr;  // which may wait for a flush
+    Owned<wharf_db, wharf_close> opened(db);  // so that a failure closes it on this thread
+    wharf_txn* first = nullptr;               // which may wait for a flush, or the cluster
     check(wharf_snapshot(db, &first));
     wharf_end(first);
     wharf_notifier* notifier = nullptr;
     check(wharf_notifier_open(db, &notifier));
+    handle->db = std::move(opened);
     handle->notifier.reset(notifier);
     return [handle, receiver](const Js& js) {
       return Connection::wrap(js, handle, js.get(napi_get_reference_value, receiver.get()));
     };
-  });
+  };
+  return in_new_thread(call, work, [handle] { handle->is_abandoned = true; });
 }
 
 // No commit, wait or work in the background may be under way.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cctype>
+#include <thread>
 
 #include "common/utf8.h"
 
@@ -42,9 +43,7 @@ void run_work(napi_env /*env*/, void* data) {
 }
 
 // If not even an Error can be made, the environment is ending, and nobody is left to tell.
-void finish_work(napi_env env, napi_status /*status*/, void* data) {
-  const std::unique_ptr<Work> work(static_cast<Work*>(data));
-  napi_delete_async_work(env, work->handle);
+void settle(napi_env env, const Work* work) {
   const Js js{env};
   try {
     if (work->failure) std::rethrow_exception(work->failure);
@@ -53,6 +52,31 @@ void finish_work(napi_env env, napi_status /*status*/, void* data) {
     if (napi_value error = js.error(std::current_exception()))
       napi_reject_deferred(env, work->promise, error);
   }
+}
+
+void finish_work(napi_env env, napi_status /*status*/, void* data) {
+  const std::unique_ptr<Work> work(static_cast<Work*>(data));
+  napi_delete_async_work(env, work->handle);
+  settle(env, work.get());
+}
+
+struct ThreadWork {
+  Work work;
+  std::function<void()> abandon;  // empty once it is settled
+  std::jthread thread;
+};
+
+// With no environment, the work has been freed already.
+void settle_thread(napi_env env, napi_value /*function*/, void* context, void* /*data*/) {
+  if (env == nullptr) return;
+  ThreadWork& self = *static_cast<ThreadWork*>(context);
+  self.abandon = nullptr;
+  settle(env, &self.work);
+}
+
+void end_thread(napi_env /*env*/, void* data, void* /*hint*/) {
+  const std::unique_ptr<ThreadWork> self(static_cast<ThreadWork*>(data));
+  if (self->abandon) self->abandon();
 }
 
 napi_value enter(napi_env env, napi_callback_info info) {
@@ -223,6 +247,26 @@ napi_value in_background(const Js& js, std::function<Finish()> run) {
                                          finish_work, work.get());
   js.must(napi_queue_async_work(js.env, work->handle));
   std::ignore = work.release();
+  return promise;
+}
+
+napi_value in_new_thread(const Js& js, std::function<Finish()> run, std::function<void()> abandon) {
+  auto made = std::make_unique<ThreadWork>(ThreadWork{{std::move(run)}, std::move(abandon)});
+  napi_value promise = js.get(napi_create_promise, &made->work.promise);
+  auto* const report =
+      js.get<napi_threadsafe_function>(napi_create_threadsafe_function, nullptr, nullptr, js.string("wharf"),
+                                       0, 1, made.get(), end_thread, made.get(), settle_thread);
+  ThreadWork* const self = made.release();
+  try {
+    self->thread = std::jthread([work = &self->work, report] {
+      run_work(nullptr, work);
+      if (napi_call_threadsafe_function(report, nullptr, napi_tsfn_nonblocking) == napi_ok)
+        napi_release_threadsafe_function(report, napi_tsfn_release);
+    });
+  } catch (const std::exception&) {
+    napi_release_threadsafe_function(report, napi_tsfn_release);
+    throw;
+  }
   return promise;
 }
 

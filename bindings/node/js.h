@@ -125,5 +125,7 @@ void export_functions(const Js& js, napi_value exports,
 // Runs `work` on Node's pool of threads. What it returns then makes the promise's value, on this thread.
 using Finish = std::function<napi_value(const Js&)>;
 napi_value in_background(const Js& js, std::function<Finish()> work);
+// The same in a new thread, for work that may wait long. `abandon` is called if the environment ends first, which then awaits it.
+napi_value in_new_thread(const Js& js, std::function<Finish()> work, std::function<void()> abandon);
 
 }  // namespace wharf::node

@@ -15,8 +15,9 @@ void keep_field(void* fields, const char* path, uint64_t number, const char* tex
       {path, number, text != nullptr ? std::optional(std::string(text, number)) : std::nullopt});
 }
 
-napi_value report(const Call& call, std::function<wharf_status(wharf_db*, wharf_field_visitor, void*)> ask) {
-  return in_background(call, [ask = std::move(ask), handle = Connection::of(call).handle()]() -> Finish {
+std::function<Finish()> report(const Call& call,
+                               std::function<wharf_status(wharf_db*, wharf_field_visitor, void*)> ask) {
+  return [ask = std::move(ask), handle = Connection::of(call).handle()]() -> Finish {
     std::vector<Field> fields;
     check(ask(handle->db.get(), keep_field, &fields));
     return [fields = std::move(fields)](const Js& js) {
@@ -28,22 +29,23 @@ napi_value report(const Call& call, std::function<wharf_status(wharf_db*, wharf_
       }
       return js.array(pairs);
     };
-  });
+  };
 }
 
 napi_value stats(const Call& call) {
-  return report(call, wharf_stats);
+  return in_background(call, report(call, wharf_stats));
 }
 
 napi_value diagnose(const Call& call) {
-  return report(call, wharf_diagnose);
+  return in_background(call, report(call, wharf_diagnose));
 }
 
-// (connection, exact)
+// (connection, call, exact). Its snapshot may wait for the cluster.
 napi_value table_sizes(const Call& call) {
-  return report(call, [exact = call.truth(call[1])](wharf_db* db, wharf_field_visitor visit, void* fields) {
+  const auto ask = [exact = call.truth(call[2])](wharf_db* db, wharf_field_visitor visit, void* fields) {
     return wharf_table_sizes(db, exact ? 1 : 0, visit, fields);
-  });
+  };
+  return Connection::in_own_thread(call, report(call, ask));
 }
 
 }  // namespace

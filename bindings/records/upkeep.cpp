@@ -3,6 +3,7 @@
 // Long work is a series of small transactions, so it holds up no writer for long and may be killed anywhere.
 #include <set>
 
+#include "api/for_bindings.h"
 #include "records/rows.h"
 
 namespace wharf::records {
@@ -141,6 +142,7 @@ Records Records::define(Database& database, std::string_view name, std::string_v
         is_closed = gap.measure(transaction).is_closed();
         refusal = narrow(transaction, gap);
       });
+      if (!is_closed && !refusal) check_interrupted(database);
     }
     if (refusal) throw Error(*refusal);
   }
@@ -169,6 +171,7 @@ uint64_t Records::sweep(Database& database) const {
     database.update([&](Transaction& transaction) {
       count = sweep_some(transaction, *state_->layout(transaction), until);
     });
+    if (count == batch_records_max) check_interrupted(database);
   }
   return total;
 }

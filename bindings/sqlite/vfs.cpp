@@ -6,6 +6,7 @@
 #include <array>
 #include <mutex>
 
+#include "api/for_bindings.h"
 #include "sqlite/busy_handler.h"
 #include "sqlite/errors.h"
 #include "sqlite/files.h"
@@ -55,6 +56,7 @@ int open_database(const char* path, sqlite3_file* file, int flags, int* granted)
     throw Error(Errc::invalid_argument,
                 std::string(path) + ": transactions need SQLite's locks; leave out nolock=1");
   if ((flags & SQLITE_OPEN_CREATE) != 0 && eaccess(path, F_OK) != 0) {
+    check_may_create_database(path);
     if (const int code = create_empty(path, file, flags); code != SQLITE_OK) return code;
   }
   const bool is_writable = eaccess(path, W_OK) == 0;

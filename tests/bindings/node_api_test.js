@@ -413,6 +413,27 @@ testOnDatabase('a wait for another process holds up neither files nor the exit',
   assert.equal(said, 'exits\n');
 });
 
+testOnDatabase('a wait for the cluster holds up neither files nor the exit', async ({ path }) => {
+  const opening = `require(${JSON.stringify(packageFolder)}).open(${JSON.stringify(path)}, { timeout: 120000 })`;
+  const inWorker = `${opening}; require('node:worker_threads').parentPort.postMessage('waits')`;
+  const began = Date.now();
+  const said = await runProcess(
+    path,
+    `require('node:child_process').execFileSync(process.env.SET_ROLE, [${JSON.stringify(path)}, 'cut-off']);
+     for (const _ of 'abcd')
+       for (const call of [db.tableSizes(), ${opening}]) call.catch(() => console.log('timed out'));
+     const worker = new (require('node:worker_threads').Worker)(${JSON.stringify(inWorker)}, { eval: true });
+     await require('node:events').once(worker, 'message');
+     await worker.terminate();
+     await require('node:fs/promises').stat('.');
+     await db.stats();
+     console.log('exits');
+     process.exit(0);`,
+  );
+  assert.equal(said, 'exits\n');
+  assert.ok(Date.now() - began < 120_000);
+});
+
 testOnDatabase('without a majority, queued commits do not time out one by one', async ({ path }) => {
   await promisify(execFile)(`${process.env.SET_ROLE}`, [path, 'replaced']);
   const db = await wharf.open(path, { timeout: 500, localReads: true });

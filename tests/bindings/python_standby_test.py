@@ -20,6 +20,15 @@ def set_role(path: Path, role: str) -> None:
     subprocess.run([os.environ["SET_ROLE"], path, role], check=True)
 
 
+def code_of_drop_ins_open(path: Path) -> int:
+    lmdb = ctypes.CDLL(os.environ["WHARF_DROP_IN"])
+    env, no_subdir = ctypes.c_void_p(), 0x4000
+    lmdb.mdb_env_create(ctypes.byref(env))
+    code: int = lmdb.mdb_env_open(env, bytes(path), no_subdir, 0o600)
+    lmdb.mdb_env_close(env)
+    return code
+
+
 class StandbyTest(DatabaseTest):
     def command(self, verb: str, *words: str) -> subprocess.CompletedProcess[str]:
         line = [os.environ["WHARF_COMMAND"], verb, str(self.path), *words]
@@ -144,6 +153,18 @@ class StandbyTest(DatabaseTest):
         self.assertEqual(lmdb.mdb_txn_begin(env, None, 0, ctypes.byref(txn)), 0)
         self.assertEqual(lmdb.mdb_dbi_open(txn, b"ports", create, ctypes.byref(dbi)), 0)
         self.assertEqual(lmdb.mdb_txn_commit(txn), 0)
+
+    @unittest.skipUnless(os.environ["WHARF_DROP_IN"], "the drop-in was not built")
+    def test_the_drop_in_creates_nothing_before_a_standbys_first_copy(self) -> None:
+        (self.folder / ".new-relay").mkdir()
+        (self.folder / ".new-relay" / "host").touch()
+        self.assertEqual(code_of_drop_ins_open(self.folder / "new"), errno.ENOENT)
+        self.assertFalse((self.folder / "new").exists())
+
+    @unittest.skipUnless(os.environ["WHARF_DROP_IN"], "the drop-in was not built")
+    def test_the_drop_in_gives_up_on_a_host_that_is_cut_off(self) -> None:
+        set_role(self.path, "cut-off")
+        self.assertEqual(code_of_drop_ins_open(self.path), errno.EBUSY)
 
 
 if __name__ == "__main__":

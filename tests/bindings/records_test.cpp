@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <atomic>
 #include <cmath>
 #include <fstream>
 #include <list>
@@ -100,6 +101,20 @@ TEST_F(RecordTables, TheStoredBytesAreThoseThatTheManualGives) {
   EXPECT_EQ(rows, (std::map<std::string, std::string>{{"records/t " + id, "\x03\x19\2a\0"s + one + '\0'},
                                                       {"records/t/unique-1 \1a\0\xFF\0\1"s, id},
                                                       {"records/t/index-2 " + one + id, ""}}));
+}
+
+TEST_F(RecordTables, LongWorkCanBeInterruptedAndTakenUpAgain) {
+  const Records records = define("id integer primary key, place integer");
+  db.update([&](Transaction& transaction) {
+    for (int64_t id = 0; id < 1000; ++id) records.insert(transaction, {{"id", id}, {"place", -id}});
+  });
+  std::atomic<bool> stops = false;
+  Database stopped = Database::open(dir.file(), {.interrupted = [&] { return stops.load(); }});
+  stops = true;
+  EXPECT_THAT([&] { Records::define(stopped, "t", "unique(place)"); }, testing::Throws<Error>());
+  const Records indexed = define("unique(place)");
+  const Fields twin{{"id", int64_t{1000}}, {"place", int64_t{-999}}};
+  EXPECT_THAT([&] { insert(indexed, twin); }, FailsWith(Errc::constraint, "place"));
 }
 
 TEST_F(RecordTables, RandomWorkAgreesWithAMap) {

@@ -1,6 +1,7 @@
 // SQL beside kills, pauses and a failing disk.
 #include <array>
 #include <atomic>
+#include <fstream>
 #include <utility>
 
 #include "bindings/sqlite_fixture.h"
@@ -85,6 +86,13 @@ TEST_F(Faults, AHostThatIsCutOffKeepsToTheBusyTimeout) {
   const auto began = std::chrono::steady_clock::now();
   EXPECT_EQ(code_of(connect(100), "select n from t"), SQLITE_BUSY);
   EXPECT_LT(std::chrono::steady_clock::now() - began, std::chrono::seconds(20));
+}
+
+TEST_F(Faults, AnOpenBeforeAStandbysFirstCopyCreatesNothing) {
+  std::filesystem::create_directory(dir_.file(".new-relay"));
+  std::ofstream(dir_.file(".new-relay/host")).flush();
+  EXPECT_ANY_THROW(SqlConnection(dir_.file("new")));
+  EXPECT_FALSE(std::filesystem::exists(dir_.file("new")));
 }
 
 // With a second file, SQLite would ignore a failure in the phase in which we usually commit.

@@ -161,7 +161,7 @@ class Database {
 
   async tableSizes(options = {}) {
     checkNames(options, ['exact']);
-    return reportOf(await this.#connection.inBackground(native.tableSizes, options.exact)).tables;
+    return reportOf(await this.#connection.inOwnThread(native.tableSizes, options.exact)).tables;
   }
 
   close() {

@@ -1,0 +1,17 @@
+#include "api/for_bindings.h"
+
+#include "api/state.h"
+#include "files/quorum_file.h"
+
+namespace wharf {
+
+void check_interrupted(Database& database) {
+  const Pager& pager = Database::State::engine_behind(database).pager();
+  pager.deadline().check_interrupted(pager.path(), "long work to end");
+}
+
+void check_may_create_database(const std::filesystem::path& path) {
+  check_may_create(platform::resolve_path(path.native()));
+}
+
+}  // namespace wharf

@@ -1,0 +1,14 @@
+// What the bindings need beyond the public headers. The shared library does not export it, so it is no part of the ABI.
+#pragma once
+
+#include "wharf/wharf.h"
+
+namespace wharf {
+
+// For long work that is made of short calls, none of which need wait. Errc::interrupted if Options::interrupted says so.
+void check_interrupted(Database& database);
+
+// For a binding that makes the empty file itself. Errc::not_found if that name has no database, and belongs to a cluster.
+void check_may_create_database(const std::filesystem::path& path);
+
+}  // namespace wharf
