@@ -94,13 +94,16 @@ TEST_F(WriteBack, AChildForkedWhileTheThreadRunsCanDropTheLoaderAndLoadAnotherTa
       child_ended.wait();
     };
     Database database = open();
-    const Rows rows = numbered_rows(1500, value_bytes);  // one batch, and not two
+    const Rows rows = numbered_rows(1500, value_bytes);
     const auto filled = [&](const char* table) {
       BulkLoader loader = database.bulk_load(database.table(table));
       for (const auto& [key, value] : rows) loader.append(key, value);
       return loader;
     };
     std::optional<BulkLoader> loader = filled("parent");
+    // The load may have done all its write-back itself, and left none to the handle's threads.
+    (void)database.table("child");
+    std::jthread checkpointer([&] { database.checkpoint(); });
     EXPECT_TRUE(eventually([&] { return sending.load(); }));
     in_child([&] {
       EXPECT_THAT([&] { loader->commit(); }, FailsWith(Errc::invalid_argument, "fork"));
