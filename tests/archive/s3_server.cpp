@@ -49,6 +49,22 @@ std::string read_all(const Descriptor& from) {
   return bytes;
 }
 
+// A request or an answer, or nothing if it is cut short. The server may keep a connection open long after its answer,
+// so only one with no stated length ends with that.
+std::string read_message(const Descriptor& from) {
+  std::string bytes;
+  while (bytes.find("\r\n\r\n") == std::string::npos) {
+    if (!read_more(from, bytes)) return "";
+  }
+  const size_t head_end = bytes.find("\r\n\r\n"), length_at = bytes.rfind("Content-Length:", head_end);
+  if (length_at == std::string::npos) return bytes.starts_with("HTTP/") ? bytes + read_all(from) : bytes;
+  const size_t size = head_end + 4 + std::stoul(bytes.substr(length_at + 15, 20));
+  while (bytes.size() < size) {
+    if (!read_more(from, bytes)) return "";
+  }
+  return bytes;
+}
+
 void send_to(const Descriptor& to, std::string_view bytes) {
   send(to.number(), bytes.data(), bytes.size(), MSG_NOSIGNAL);  // a client that was killed needs no answer
 }
@@ -58,16 +74,9 @@ void pass_on(const Descriptor& client, const Port& server_port, S3Server::Faults
              wharf::test::Random random) {
   enum Fault { error, late, half, unanswered, none };
   const auto fault = faults.is_down ? error : random.one_in(faults.one_in) ? Fault(random.below(none)) : none;
-  std::string request;
-  while (request.find("\r\n\r\n") == std::string::npos) {
-    if (!read_more(client, request)) return;
-  }
-  const size_t head_end = request.find("\r\n\r\n"), length_at = request.rfind("Content-Length:", head_end);
-  const size_t size =
-      head_end + 4 + (length_at == std::string::npos ? 0 : std::stoul(request.substr(length_at + 15, 20)));
-  while (request.size() < size) {
-    if (!read_more(client, request)) return;
-  }
+  std::string request = read_message(client);
+  if (request.empty()) return;
+  const size_t head_end = request.find("\r\n\r\n");
   faults.count += fault != none ? 1 : 0;
   faults.later_pages += request.rfind("continuation-token=", head_end) != std::string::npos ? 1 : 0;
   if (fault == error)
@@ -76,7 +85,7 @@ void pass_on(const Descriptor& client, const Port& server_port, S3Server::Faults
 
   const Descriptor server = socket_at(server_port, connect);
   send_to(server, request.insert(head_end, "\r\nConnection: close"));
-  const std::string answer = read_all(server);
+  const std::string answer = read_message(server);
   if (fault == late) std::this_thread::sleep_for(150ms);
   if (fault != unanswered)
     send_to(client, std::string_view(answer).substr(
