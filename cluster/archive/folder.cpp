@@ -44,6 +44,13 @@ class OpenFolder {
 
   int descriptor() const { return descriptor_; }
 
+  // A descriptor of one of its entries, or -1. It can be synced if this user may read that entry.
+  int hold(const fs::path& name) const {
+    constexpr int flags = O_NOFOLLOW | O_NONBLOCK | O_NOCTTY | O_CLOEXEC;
+    const int readable = openat(descriptor_, name.c_str(), O_RDONLY | flags);
+    return readable >= 0 ? readable : openat(descriptor_, name.c_str(), O_PATH | flags);
+  }
+
  private:
   int descriptor_;
 };
@@ -72,9 +79,7 @@ void remove_from(const fs::path& folder, const std::vector<fs::path>& names, int
   const OpenFolder opened(folder);
   std::vector<int> held;
   const auto try_remove = [&](const fs::path& name) {
-    if (const int inode = openat(opened.descriptor(), name.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC);
-        inode >= 0)
-      held.push_back(inode);
+    if (const int inode = opened.hold(name); inode >= 0) held.push_back(inode);
     if (unlinkat(opened.descriptor(), name.c_str(), flags) == 0) return true;
     const std::error_code error = last_error();
     if (error.value() != ENOENT && error.value() != ENOTEMPTY && error.value() != ENOTDIR)
@@ -86,6 +91,7 @@ void remove_from(const fs::path& folder, const std::vector<fs::path>& names, int
     if (std::ranges::count_if(std::span(names).subspan(at, std::min(held_max, names.size() - at)),
                               try_remove) != 0)
       platform::sync_directory_of((folder / names.front()).string());
+    std::ranges::for_each(held, platform::sync_removal);
   }
 } catch (const Error&) {
   if (fs::exists(folder)) throw;

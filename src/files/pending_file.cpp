@@ -70,6 +70,7 @@ void remove_if_abandoned(const Path& path, PendingFile::Leftovers& found) {
   } else if (starts_like_an_output(*file)) {
     SideFiles::remove(path);  // which a salvage has
     found.removed |= platform::remove_if_permitted(path);
+    file->sync_removal();
   }
 }
 
@@ -119,7 +120,9 @@ PendingFile::PendingFile(Path path, const std::string& temporary_name, std::span
 
 PendingFile::~PendingFile() {
   unrecorded("the next output of that name removes it", [&] {
-    if (!published_ && file_.has_its_name()) platform::remove_file(file_.path());
+    if (published_ || !file_.has_its_name()) return;
+    platform::remove_file(file_.path());
+    file_.sync_removal();
   });
 }
 
@@ -194,6 +197,7 @@ void PendingFile::publish(const Claim& claim) {
   }
   try {
     file_.sync_directory(path_);
+    if (replaced) replaced->sync_removal();
   } catch (const Error& error) {
     fail(Errc::outcome_unknown, path_, "is the new file now, but a power cut may undo that (", error.what(),
          ")");

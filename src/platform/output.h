@@ -39,4 +39,9 @@ inline bool may_get_rows(Placed placed, bool is_more_open_than_source) {
 [[nodiscard]] bool exchange_names(const Path& one, const Path& other);
 std::optional<FileIdentity> identity_at(const Path& path);  // of whatever has that name
 
+// For a file or folder that has lost its last name, before its descriptor is closed. It does something only
+// on ext4 with no journal. There the inode would stay live on the disk, and after a power cut claim blocks that other files have been given.
+// A failure is not reported, since the close frees those blocks in any case.
+void sync_removal(int descriptor);
+
 }  // namespace wharf::platform

@@ -1,13 +1,18 @@
 // What a folder makes durable, and what may happen while it does.
+#include <sched.h>
+#include <sys/mount.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include "archive/archiver.h"
 #include "archive/store.h"
 #include "fixture.h"
+#include "support/shared_memory.h"
 
 namespace {
 thread_local std::vector<std::filesystem::path>* synced = nullptr;
+thread_local int removals_synced = 0;
 thread_local std::function<void()> at_next_head;  // once, as it is synced
 
 std::filesystem::path path_of(int fd) {
@@ -16,7 +21,11 @@ std::filesystem::path path_of(int fd) {
 }  // namespace
 
 extern "C" int fsync(int fd) {
-  if (synced != nullptr) synced->push_back(path_of(fd));
+  if (struct stat status{}; fstat(fd, &status) == 0 && status.st_nlink == 0) {
+    ++removals_synced;
+  } else if (synced != nullptr) {
+    synced->push_back(path_of(fd));
+  }
   return static_cast<int>(syscall(SYS_fsync, fd));
 }
 
@@ -66,6 +75,27 @@ TEST_F(Archive, InAFolderARemovalIsSynced) {
     EXPECT_NO_THROW(store->remove({name}));
   synced = nullptr;
   EXPECT_THAT(folders, testing::ElementsAre(pages / "a", pages / "a", pages));
+}
+
+TEST_F(Archive, OnExt4WithNoJournalLeavesNoRemovedInodeLiveOnTheDisk) {
+  const std::string image = directory_.file("image");
+  fs::create_directory(place_);
+  const wharf::test::Shared<std::optional<int>> count;
+  Process child([&] {
+    if (unshare(CLONE_NEWNS) != 0 || mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) != 0 ||
+        run({"mkfs.ext4", "-q", "-O", "^has_journal", image, "8M"}).status != 0 ||
+        run({"mount", "-o", "loop", image, place_}).status != 0)
+      return;
+    removals_synced = 0;
+    const std::unique_ptr<Store> store = open_store({place_});
+    for (const char* name : {head_name, head_name, "pages/a/0", "pages/a/1"}) store->put(name, std::string_view("bytes"));
+    store->remove({"pages/a/0", "pages/a/1"});
+    *count = removals_synced;
+  });
+  child.join();
+  ASSERT_TRUE(child.has_succeeded());
+  if (!*count) GTEST_SKIP() << "ext4 cannot be mounted here";
+  EXPECT_EQ(*count, 4);  // the first head, both parts and their folder
 }
 
 TEST_F(Archive, InAFolderManyRemovalsShareOneSync) {

@@ -3,12 +3,15 @@
 #include <sys/stat.h>
 #include <sys/statfs.h>
 #include <sys/sysmacros.h>
+#include <unistd.h>
 
 #include <filesystem>
 
 #include "base/fail.h"
 #include "platform/file.h"
 #include "platform/linux/proc.h"
+#include "platform/linux/uncancellable.h"
+#include "platform/output.h"
 
 namespace wharf::platform {
 namespace {
@@ -39,6 +42,16 @@ void File::make_block_of_extents() const {
       return;  // a full disk must still take a log
   }
   with_own_sync().sync();  // or it could use up a failure that a flush must hear of
+}
+
+void sync_removal(int descriptor) {
+  const Uncancellable uncancellable;
+  if (struct stat status{}; fstat(descriptor, &status) == 0 && status.st_nlink == 0 && is_ext4_with_no_journal(descriptor))
+    uninterrupted([&] { return fsync(descriptor); });
+}
+
+void File::sync_removal() const {
+  platform::sync_removal(checked_descriptor());
 }
 
 }  // namespace wharf::platform
