@@ -107,6 +107,10 @@ std::string index_table_name(const Schema& schema, const Index& index) {
   return name;
 }
 
+std::string load_guard_name(const Schema& schema) {
+  return rows_table_name(schema) + "/load";
+}
+
 std::optional<Layout> read_layout(Snapshot& snapshot, std::string_view name) {
   const std::optional<Table> catalogue = snapshot.find_table(catalogue_name);
   const std::optional<Bytes> stored = catalogue ? snapshot.peek(*catalogue, name) : std::nullopt;
@@ -115,6 +119,8 @@ std::optional<Layout> read_layout(Snapshot& snapshot, std::string_view name) {
 }
 
 void store_schema(Transaction& transaction, const Schema& schema) {
+  if (const std::optional<Table> guard = transaction.find_table(load_guard_name(schema)))
+    transaction.drop_table(*guard);
   const Table catalogue = transaction.create_table(catalogue_name);
   transaction.put(catalogue, schema.name, encode(with_stored_readiness(transaction, catalogue, schema)));
   transaction.create_table(rows_table_name(schema));

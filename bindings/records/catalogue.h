@@ -13,6 +13,8 @@ inline constexpr std::string_view catalogue_name = "records/";
 
 std::string rows_table_name(const Schema& schema);
 std::string index_table_name(const Schema& schema, const Index& index);
+// A bulk load's commit cannot read a schema. It includes this empty table instead, which any change of that schema drops.
+std::string load_guard_name(const Schema& schema);
 
 // A schema with the tables that hold its rows and indexes.
 struct Layout : Schema {

@@ -4,6 +4,7 @@ import os
 import sqlite3
 import subprocess
 import tempfile
+import time
 import unittest
 
 import wharf
@@ -66,6 +67,46 @@ class DumpedRecords(unittest.TestCase):
         self.run_command("load", "new", "--bulk", given=self.run_command("dump", "old"))
         query = "select name from ships where port = 'Kiel' and id not in (select id from users)"
         self.assertEqual(self.run_command("sql", "new", "--no-header", query), "Aurora\n")
+        self.assertNotIn("/load", self.run_command("tables", "new"))
+
+    def begin_bulk_load(self) -> subprocess.Popen[str]:
+        """Returns once it has taken the ships. It commits when its input is closed."""
+        given = self.run_command("dump", "old", "-f", "jsonl")
+        given += "".join(f'{{"table":"last","key":"{n:05}","value":""}}\n' for n in range(30000))
+        load = self.enterContext(subprocess.Popen(
+            [COMMAND, "load", "new", "--bulk"],
+            cwd=self.folder, stdin=subprocess.PIPE, stderr=subprocess.PIPE, text=True,
+        ))
+        print(given, end="", file=load.stdin, flush=True)
+        while load.poll() is None and self.new.snapshot().find_table("last") is None:
+            time.sleep(0.01)
+        return load
+
+    def test_a_bulk_load_fails_if_an_index_is_added_meanwhile(self) -> None:
+        wharf.Records(self.new, "ships", SHIPS)
+        load = self.begin_bulk_load()
+        ships = wharf.Records(self.new, "ships", SHIPS + ", index(port, name)")
+        self.assertIn("during the load", load.communicate()[1])
+        self.assertEqual(list(ships.find(self.new.snapshot())), [])
+
+    def test_a_definition_ends_a_bulk_load_that_is_past_its_last_check(self) -> None:
+        wharf.Records(self.new, "ships", SHIPS)
+        self.new.table("records/ships/load")
+        wharf.Records(self.new, "ships", SHIPS + ", index(port, name)")
+        self.assertIsNone(self.new.snapshot().find_table("records/ships/load"))
+
+    def test_a_bulk_load_that_fails_leaves_records_that_were_defined_meanwhile(self) -> None:
+        load = self.begin_bulk_load()
+        ships = wharf.Records(self.new, "ships", SHIPS)
+        load.communicate()
+        self.assertNotEqual(load.returncode, 0)
+        self.assertEqual(list(ships.find(self.new.snapshot(), {"port": "Kiel"})), [])
+
+    def test_a_killed_bulk_load_leaves_the_name_free(self) -> None:
+        load = self.begin_bulk_load()
+        load.kill()
+        load.wait()
+        self.assertEqual(list(wharf.Records(self.new, "ships", SHIPS).find(self.new.snapshot())), [])
 
     def test_queries_that_sqlite_plans_wrongly_for_virtual_tables(self) -> None:
         real = sqlite3.connect(":memory:")

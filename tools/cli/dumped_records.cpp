@@ -32,6 +32,10 @@ bool has_records_called(Snapshot& snapshot, std::string_view name) {
   return catalogue && snapshot.peek(*catalogue, name);
 }
 
+bool belongs_to_records(Snapshot& snapshot, const std::string& table) {
+  return table.starts_with(catalogue_name) && table != catalogue_name && has_records_called(snapshot, owner_of(table));
+}
+
 std::vector<DumpPart> parts_of(Snapshot& snapshot, const std::string& table) {
   if (!table.starts_with(catalogue_name)) return {{table}};
   const std::string name = table.substr(catalogue_name.size());
@@ -93,6 +97,22 @@ void LoadedRecords::check() const {
     if (old_definitions_.contains(owner) && !new_definitions_.contains(owner))
       reject_incomplete(owner, "their definition");
   }
+}
+
+std::map<std::string, Table> LoadedRecords::create_guards(Transaction& transaction) const {
+  std::map<std::string, Table> guards;
+  for (const auto& [table, loaded] : tables_) {
+    const std::string owner = owner_of(table);
+    if (owner.empty()) continue;
+    const std::optional<Table> catalogue = transaction.find_table(catalogue_name);
+    const std::optional<std::string> now = catalogue ? transaction.get(*catalogue, owner) : std::nullopt;
+    const auto old = old_definitions_.find(owner);
+    if (old == old_definitions_.end() ? now.has_value() : now != old->second)
+      throw Error(Errc::conflict, fmt::format(R"(the records "{}" were defined or changed during the load)", escaped(owner)));
+    const std::string name = records::load_guard_name({.name = owner});
+    guards[name] = transaction.create_table(name);
+  }
+  return guards;
 }
 
 }  // namespace wharf::cli

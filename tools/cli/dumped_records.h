@@ -8,6 +8,7 @@
 namespace wharf::cli {
 
 bool has_records_called(Snapshot& snapshot, std::string_view name);
+bool belongs_to_records(Snapshot& snapshot, const std::string& table);
 
 // A table to dump, or some of its rows.
 struct DumpPart {
@@ -26,6 +27,8 @@ class LoadedRecords {
   bool has_definition(const std::string& table, Bytes key) const;
   // Refuses records that are incomplete, or that would replace or mix with those of the database.
   void check() const;
+  // For a bulk load to commit with. Errc::conflict if any of their definitions has changed since the load began.
+  std::map<std::string, Table> create_guards(Transaction& transaction) const;
 
  private:
   struct Loaded {

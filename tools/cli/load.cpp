@@ -152,12 +152,16 @@ class BulkTableLoader final : public Loader {
 
   ~BulkTableLoader() override {
     loader_.reset();
-    if (created_.empty() && !saved_orders_) return;
+    if (created_.empty() && guards_.empty() && !saved_orders_) return;
     try {
       database().update([&](Transaction& transaction) {
         if (saved_orders_) tables().restore_orders(transaction);
+        const auto drop_if_empty = [&](const std::string& name, Table table) {
+          if (transaction.find_table(name) == table && !transaction.scan(table).first()) transaction.drop_table(table);
+        };
+        for (const auto& [name, table] : guards_) drop_if_empty(name, table);
         for (const auto& [name, table] : created_) {
-          if (!transaction.scan(table).first()) transaction.drop_table(table);
+          if (!belongs_to_records(transaction, name)) drop_if_empty(name, table);
         }
       });
     } catch (const Error& error) {
@@ -166,25 +170,16 @@ class BulkTableLoader final : public Loader {
   }
 
   void commit() override {
-    // Once records are defined, their tables must stay.
-    if (!definitions_.empty())
-      std::erase_if(created_,
-                    [](const auto& each) { return each.first.starts_with(records::catalogue_name); });
     saved_orders_ = true;
     database().update([&](Transaction& transaction) {
       tables().check_reordered_are_empty(transaction);
       tables().save_orders(transaction);
-      for (const auto& [name, definition] : definitions_) {
-        if (transaction.peek(catalogue_, name))
-          throw Error(Errc::conflict,
-                      fmt::format(R"(the records "{}" were defined during the load)", escaped(name)));
-        transaction.put(catalogue_, name, definition);
-      }
+      if (!fills_catalogue_) guards_ = tables().records().create_guards(transaction);
+      for (const auto& [name, definition] : definitions_) transaction.put(catalogue_, name, definition);
     });
     check_not_stopped();
-    if (loader_) loader_->commit();
-    created_.clear();
-    saved_orders_ = false;
+    if (loader_) commit_rows(*loader_);
+    keep_tables();
     try {
       database().update([&](Transaction& transaction) { tables().save_listing(transaction, path()); });
     } catch (const Error& error) {  // the load has taken effect, so it must not look like one to repeat
@@ -196,6 +191,20 @@ class BulkTableLoader final : public Loader {
   }
 
  private:
+  void commit_rows(BulkLoader& loader) try {
+    for (const auto& [name, table] : guards_) loader.switch_to(table);
+    loader.commit();
+  } catch (const Error& error) {
+    if (error.code() == Errc::outcome_unknown) keep_tables();
+    if (error.code() != Errc::not_found || guards_.empty()) throw;
+    throw Error(Errc::conflict, "records were changed, or a table was dropped, during the load");
+  }
+
+  void keep_tables() {
+    created_.clear();
+    saved_orders_ = false;
+  }
+
   void begin(const std::string& name, unsigned order) override {
     Snapshot before = database().snapshot();
     tables().admit(before, name, order);
@@ -205,6 +214,7 @@ class BulkTableLoader final : public Loader {
     if (adds_definitions_) {
       catalogue_ = table;
     } else {
+      fills_catalogue_ |= name == records::catalogue_name;
       loader_ ? loader_->switch_to(table) : void(loader_ = database().bulk_load(table));
     }
   }
@@ -220,6 +230,8 @@ class BulkTableLoader final : public Loader {
   Table catalogue_;
   std::map<std::string, std::string> definitions_;
   bool adds_definitions_ = false;
+  bool fills_catalogue_ = false;  // then any other definition fails the commit, with no guard
+  std::map<std::string, Table> guards_;
   std::optional<BulkLoader> loader_;
 };
 
