@@ -68,12 +68,9 @@ void name_host(RelayOptions& options) {
 
 CLI::Option* add_size(CLI::App& app, const std::string& name, uint64_t& bytes,
                       const std::string& description) {
-  const auto is_unsigned = [](const std::string& text) {
-    return text.starts_with('-') ? "a size is 0 or more" : "";
-  };
   return app.add_option(name, bytes, description)
       ->transform(CLI::AsSizeValue(true).description(""))
-      ->transform(CLI::Validator(is_unsigned, ""))
+      ->transform(CLI::Validator(cli::as_decimal, ""))
       ->type_name("SIZE");
 }
 

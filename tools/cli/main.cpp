@@ -213,13 +213,11 @@ CLI::Validator seconds_check() {
   return {check, "SECONDS"};
 }
 
-// Without it, -1 would wrap around to the largest number, and 010 would be octal.
 CLI::Validator whole_number_check() {
   const auto check = [](std::string& text) -> std::string {
     if (text.empty() || text.find_first_not_of("0123456789") != std::string::npos)
       return fmt::format("\"{}\" is not a whole number, 0 or more", escaped(text));
-    text.erase(0, std::min(text.find_first_not_of('0'), text.size() - 1));
-    return {};
+    return as_decimal(text);
   };
   return {check, ""};
 }

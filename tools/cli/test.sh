@@ -457,6 +457,7 @@ test_misreads() {
   exits 2 'line 3: it starts with Ctrl-Z' wharf load db -t t --key id < <(printf 'id,v\na,1\n\x1aid,v\nb,2\n\x1a')
   exits 2 'line 3: it starts with Ctrl-Z' wharf load db -t t --key id < <(printf 'id,v\na,1\n\x1aa,2\n')
   exits 2 'line 2: this is a rule' wharf load db -t t --key id < <(printf '|id|v|\n|--|:-:|\n|7 |a|\n')
+  exits 2 'line 2: this is a rule' wharf load db -t t --key id < <(printf 'id|v\n-- | --\n7|a\n')
   for input in 'id,name\n1,Aurora\ntitle,id\nBorealis,2' 'id,name,port\na,Aurora,Kiel\nship,port,name\nb,Oslo,Borealis'; do
     exits 2 'line 3: the header appears again' wharf load db -t t --key id < <(printf '%b\n' "$input")
   done
@@ -937,6 +938,10 @@ test_feed() {
   exits 2 'or else give --all' wharf feed disable db
   exits 2 'wharf feed enable --help' wharf feed enable db t --keep 7
   local start middle
+  wharf put sized t k v
+  wharf feed enable sized t --keep-size 010MB >/dev/null
+  exits 0 '10.0 MiB' wharf feed status sized
+  for size in -1 0x10 MB; do exits 2 'not a whole number' wharf backup sized sized.bak "--rate=$size"; done
   start=$(wharf feed enable db t 'odd=' --old-values --keep 7d --keep-size 1GB)
   exits 0 'odd=: old_values' wharf feed status db
   wharf feed enable db 'odd=' --keep 7d >/dev/null

@@ -96,4 +96,13 @@ std::optional<std::string> unescaped(std::string_view text) {
   return bytes;
 }
 
+std::string as_decimal(std::string& text) {
+  constexpr const char* digits = "0123456789";
+  const size_t size = std::min(text.find_first_not_of(digits), text.size());
+  if (size == 0 || text.find_first_of(digits, size) != std::string::npos)
+    return '"' + escaped(text) + "\" is not a whole number, 0 or more";
+  text.erase(0, std::min(text.find_first_not_of('0'), size - 1));
+  return {};
+}
+
 }  // namespace wharf::cli

@@ -15,6 +15,10 @@ std::optional<std::string> from_hex(std::string_view text);
 std::string_view trimmed(std::string_view text);  // without blanks and line ends on either side
 std::string json_string(std::string_view utf8);   // with its quotes
 
+// Rewrites a whole number, which may have a unit, for CLI11. That would wrap -1 around to the largest number, and read 010
+// as octal. It returns what is wrong with the text, if anything.
+std::string as_decimal(std::string& text);
+
 std::string hex_escape(std::string_view bytes);  // \ and two hex digits for each
 // Replaces each control character, which a terminal would obey, and each byte above 127 unless all is UTF-8.
 std::string without_controls(std::string_view text, std::string (*escape)(std::string_view) = hex_escape);

@@ -238,7 +238,7 @@ bool shows_header_was_title(std::string_view line, const Header& header, const R
 // Markdown and some programs' printed tables have one below the header.
 bool is_rule(std::string_view line, char delimiter) {
   const auto has = [&](std::string_view part) { return line.find(part) != std::string_view::npos; };
-  return (has("---") || has(":-") || has("-:") || line.starts_with("|-")) &&
+  return (has("---") || has(":-") || has("-:") || (has("|") && has("-"))) &&
          line.find_first_not_of(std::string("-+: ") + delimiter) == std::string_view::npos;
 }
 
