@@ -36,20 +36,21 @@ Base write_base(Store& store, const replica::Tap::Copy& copy, uint64_t serial, R
   Hold hold(store, base.name.id, {}, log);
   if (hold.may_have_lapsed())
     fail(Errc::io, store.place(), "takes no hold, without which a base could be pruned as it is written");
+  const std::string lineage_name = LineageName::of(base.name).text();
   PartName part{base.name.id, 0};
   bool may_have_manifest = false;
   // Otherwise a base that fails again and again would fill the place.
   const ScopeExit remove_parts([&]() noexcept {
     if (may_have_manifest) return;
     unrecorded("pruning removes them", [&] {
-      std::vector<std::string> names{LineageName::of(base.name).text()};
+      std::vector<std::string> names{lineage_name};
       for (PartName each{part.base, 0}; each.index <= part.index; ++each.index) names.push_back(each.text());
       store.remove(names);
     });
   });
   std::string lineage;
   for (const Point end : copy.pages->epoch_ends()) lineage += pack(end);
-  put_object(store, LineageName::of(base.name).text(), lineage);
+  put_object(store, lineage_name, lineage);  // first, so that it shows in the end whether the place is still the same
   Pipeline<uint64_t> writes(parts_at_once, [&](uint64_t bytes) { base.bytes += bytes; });
   std::string pages;
   const auto write_parts_before = [&](uint64_t index) {
@@ -78,6 +79,11 @@ Base write_base(Store& store, const replica::Tap::Copy& copy, uint64_t serial, R
     fail(Errc::busy, store.place(), "a base stood still for so long that it may have been pruned");
   may_have_manifest = true;
   put_object(store, base.name.text(), bytes_of(manifest));
+  if (!store.get(lineage_name)) {
+    store.remove({base.name.text()});
+    may_have_manifest = false;
+    fail(Errc::io, store.place(), "was moved or emptied while a base was written to it; take another");
+  }
   return base;
 }
 

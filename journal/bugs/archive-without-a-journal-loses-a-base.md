@@ -1,4 +1,4 @@
-# Open: on ext4 with no journal, a power cut can take a new base's parts
+# On ext4 with no journal, a power cut took a new base's parts
 
 **Found by** a tester, which is a model, before release 0.7.0.
 
@@ -15,10 +15,12 @@
 
 | | cuts | that damaged the archive |
 |---|--:|--:|
-| as built, in four runs | 79 | 4 |
+| before the fix, in four runs | 79 | 4 |
 | with those syncs, in six runs | 480 | 0 |
+| with the fix, in three runs | 793 | 0 |
 
-**It is not built yet,** since there was no time left to write its test and run the archive's suites. It belongs in `remove_from` in cluster/archive/folder.cpp, before the held inodes are let go,
-and in `PendingFile::publish`, for the file that is replaced. Both should do it only on this file system. It costs a sync for each object, and another program's deletions could still do the same harm.
+**Fix.** On this file system alone, `sync_removal` syncs an inode that has lost its last name before it is let go. That covers the objects and folders that an archive removes, and whatever a `PendingFile` replaces or abandons, so backups and restores too.
 
-**Script.** `tests/known_issues/run archive/power-cut-without-a-journal-loses-a-new-bases-parts`. It depends on chance, so a pass proves nothing.
+**Test.** `Archive.OnExt4WithNoJournalLeavesNoRemovedInodeLiveOnTheDisk`.
+
+**Cost.** A sync for each removed object there. Another program's deletions on that disk could still set off the same fault of `e2fsck`, as could an object that the pruning user may not read.

@@ -13,3 +13,6 @@
 **Cost.** Where the drop-in's table is fed, every commit enters the feed.
 
 **What is left.** An erase from a fed table needs a page for its event. On a full disk that could come only from commits that the feed has promised to keep, so it still gives `no_space`.
+
+No reserve can cure that. Each overwrite adds its row to the feed, which keeps it until `--keep` or `--keep-size` is reached, so overwrites within those limits need room without bound. A reserve only moves the first refusal.
+The other choice is to drop commits that a consumer has yet to read, which turns a refusal into a loss. A `--keep-size` that fits the disk avoids both.

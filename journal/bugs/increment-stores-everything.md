@@ -20,4 +20,10 @@ The README admitted it, and a fixer, which is a model, reproduced it: an increme
 - **Cost:** such a backup reads those trees, with their large values, once more. It does not do so for a dropped table's or a merged layer's, which are as old as the table.
 - **Tests:** `Backup.NorDoesALargeTransaction*`, and the planted bug `increment_builds_on_private_pages`.
 
-**Script** of what is open: `operator/increment-after-a-killed-drop-stores-everything`.
+## After a killed drop
+
+- **Cause:** a dropped table's pages counted among those that the database might go on using. But garbage comes into use again only by being written.
+- **Fix:** the backup finds those pages by freeing only the garbage in a second private copy, and leaves their stamps out. The script's increment fell from every page to 6 of 2,516.
+- **Cost:** such a backup walks the dropped table twice.
+- **Test:** `Backup.AnUnfinishedDropCosts*`.
+- **Left:** a backup that had to merge a committed large transaction by itself still asks for every page, since the database may go on using the table's old pages that it changed.

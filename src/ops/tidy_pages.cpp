@@ -39,7 +39,7 @@ void TidyPages::tidy(const std::vector<tree::HiddenTree>& earlier, const Meter& 
     const bool is_garbage = hidden.owner == tree::HiddenTree::garbage;
     if (hidden.root == 0 || (!is_garbage && tree::is_empty(*this, hidden.root))) continue;
     if (may_be_published(*this, hidden.id)) continue;
-    has_touched_tables_ |= is_garbage;
+    if (is_garbage) garbage_roots_.push_back(hidden.root);
     while (do_step([&](txn::Chunk& pages) { tree::free_hidden_chunk(pages, hidden.id); })) {
       reached("backup.freed_privately");
       meter.check_interrupted();
@@ -56,13 +56,17 @@ void TidyPages::remove_feed(const Meter& meter) {
     tree::change_root_record(pages,
                              [&](tree::RootRecord& root) { ceiling = std::exchange(root.ceiling, 0); });
   });
+  destroy(roots, meter);
+  do_step([&](txn::Chunk& pages) {
+    tree::change_root_record(pages, [&](tree::RootRecord& root) { root.ceiling = ceiling; });
+  });
+}
+
+void TidyPages::destroy(const std::vector<PageId>& roots, const Meter& meter) {
   for (const PageId root : roots) {
     for (bool is_gone = false; !is_gone; meter.check_interrupted())
       do_step([&](txn::Chunk& pages) { is_gone = tree::destroy_chunk(pages, root); });
   }
-  do_step([&](txn::Chunk& pages) {
-    tree::change_root_record(pages, [&](tree::RootRecord& root) { root.ceiling = ceiling; });
-  });
 }
 
 LogPosition TidyPages::oldest_left_out(Meter& meter) {
@@ -73,8 +77,13 @@ LogPosition TidyPages::oldest_left_out(Meter& meter) {
   auto next_kept = kept.begin();
   meter.begin("checking", 0);
   MeteredPages metered(snapshot_, meter);
+  // Garbage comes into use again only by being written, so its age does not count.
+  TidyPages without_garbage(snapshot_, stamp_, SpilledPages(std::nullopt));
+  without_garbage.destroy(garbage_roots_, meter);
+  const std::vector<tree::Run> free = tree::free_runs(snapshot_), free_or_garbage = tree::free_runs(without_garbage);
   for (const tree::Run& run : tree::runs_in_use(snapshot_)) {
     for (PageId id = run.first; id < run.end(); ++id) {
+      if (tree::is_among(free_or_garbage, id) && !tree::is_among(free, id)) continue;
       while (next_kept != kept.end() && next_kept->end() <= id) ++next_kept;
       const bool is_freed = next_kept == kept.end() || id < next_kept->first;
       if (is_freed || copies_.contains(id) || spilled_.has(id))

@@ -51,6 +51,7 @@ class TidyPages final : public PageEditor {
   using Copies = std::unordered_map<PageId, std::unique_ptr<Copy>>;
 
   bool do_step(const std::function<void(txn::Chunk&)>& work);
+  void destroy(const std::vector<PageId>& roots, const Meter& meter);
   void make_room();
   Copy* find(PageId id);
   std::unique_ptr<Copy> new_copy() const;
@@ -58,7 +59,8 @@ class TidyPages final : public PageEditor {
   PageReader& snapshot_;
   LogPosition stamp_;
   SpilledPages spilled_;
-  bool has_touched_tables_ = false;  // or what is left of them, and not just uncommitted work
+  bool has_touched_tables_ = false;
+  std::vector<PageId> garbage_roots_;
   Copies reloaded_;                  // of those, lately
   Copies copies_;                    // which are newer than any that was spilled
   Copies drafts_;  // of the step under way, which may still hold the versions from before it

@@ -46,6 +46,18 @@ TEST_F(Archive, InAFolderThatIsMovedAwayAWriteStillEnds) {
   EXPECT_EQ(file_text(directory_.file("moved/head/head")), "new");
 }
 
+TEST_F(Archive, InAFolderThatIsMovedAwayABaseFails) {
+  write();
+  // A base that is ahead of the log asks for a round between its parts and its manifest.
+  at_next_head = [&] {
+    write();
+    at_next_head = [&] { fs::rename(place_, directory_.file("moved")); };
+  };
+  Archiver archiver({.database = path_, .store = {.place = place_}, .log = [](const std::string& /*line*/) {}});
+  EXPECT_TRUE(caught([&] { archiver.take_base_now(); }, Errc::io));
+  EXPECT_THAT(files_in("base"), testing::IsEmpty());
+}
+
 TEST_F(Archive, GetsNoBaseThatIsAheadOfItsLog) {
   write();
   std::atomic<bool> has_base = false;

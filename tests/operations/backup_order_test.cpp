@@ -122,6 +122,21 @@ TEST_F(BackupOrder, AnIncrementOnAnotherHostsBackupFromBeforeTheClusterHasEveryC
   EXPECT_EQ(day_in("restored"), "new");
 }
 
+TEST_F(BackupOrder, AnIncrementFollowsTheLastBackupBeforeATimeInACluster) {
+  set_day("a", "lone");
+  const BackupInfo full = back_up("a", "full");
+  {
+    const Database a = open("a");
+    replica::Replica relay(pager_of(a));
+    relay.begin_epoch(1, replica::Confirming::alone);
+    relay.leave();
+  }
+  set_day("a", "new");
+  back_up("a", "increment", {.since = full.next_since});
+  restore({file("full"), file("increment")}, file("restored"));
+  EXPECT_EQ(day_in("restored"), "new");
+}
+
 TEST_F(BackupOrder, ABackupOfAnUndoneHistoryFollowsNoLaterOne) {
   set_day("db", "monday");
   const uint64_t since = back_up("db", "monday", {.allow_damage = true}).next_since;  // asks for every page

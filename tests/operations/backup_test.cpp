@@ -210,6 +210,35 @@ TEST_F(Backup, ALargeTransactionThatWasAboutToCommitCostsAnIncrementNoOlderPages
   }
 }
 
+TEST_F(Backup, AnUnfinishedDropCostsAnIncrementNoPagesOfOtherTables) {
+  put_rows(db(), "dropped", numbered_rows(5000, 100));
+  put_rows(db(), "other", numbered_rows(20'000, 100));
+  const auto drop = [&](const char* name) {
+    db().update([&](Transaction& txn) { txn.drop_table(txn.create_table(name)); });
+  };
+  put_rows(db(), "small", numbered_rows(200, 100));
+  drop("small");
+  Child child([&] {
+    instrumented::always_choose("txn.leave_cleanup_to_others");
+    drop("dropped");
+    instrumented::always_choose("backup.commits_no_cleanup");
+    static std::atomic<bool> has_freed;
+    instrumented::on_step([](std::string_view step) {
+      if (step == "backup.freed_privately") has_freed = true;
+    });
+    const BackupInfo base = back_up("full");
+    EXPECT_TRUE(has_freed);
+    for (const bool is_finished : {false, true}) {
+      if (is_finished) db().checkpoint();
+      put_rows(db(), "new", numbered_rows(is_finished ? 200 : 1, 100));
+      EXPECT_LT(back_up("next", base.next_since).pages, base.pages / 2);
+      restore_to("copy", {"full", "next"}, true);
+      expect_holds("copy", now());
+    }
+  });
+  EXPECT_TRUE(child.succeeds());
+}
+
 TEST_F(Backup, IncrementsOutOfOrderAreRefused) {
   BackupInfo last;
   for (const char* name : {"full", "first", "second"}) {
