@@ -84,7 +84,8 @@ Error refusal_of(const Schema& schema, size_t index, const Error& cause) {
 std::optional<Error> narrow(Transaction& transaction, const Gap& gap) {
   Schema schema = gap.wanted.schema;
   // A bulk load that is killed leaves an empty one.
-  const std::optional<Table> plain = gap.stored ? std::nullopt : transaction.find_table(rows_table_name(schema));
+  const std::optional<Table> plain =
+      gap.stored ? std::nullopt : transaction.find_table(rows_table_name(schema));
   if (plain && transaction.scan(*plain).first())
     fail(schema, "a plain table is called " + quoted_name(rows_table_name(schema)) + "; choose another name");
   if (gap.lacks_interim()) {

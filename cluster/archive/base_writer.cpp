@@ -50,7 +50,8 @@ Base write_base(Store& store, const replica::Tap::Copy& copy, uint64_t serial, R
   });
   std::string lineage;
   for (const Point end : copy.pages->epoch_ends()) lineage += pack(end);
-  put_object(store, lineage_name, lineage);  // first, so that it shows in the end whether the place is still the same
+  put_object(store, lineage_name,
+             lineage);  // first, so that it shows in the end whether the place is still the same
   Pipeline<uint64_t> writes(parts_at_once, [&](uint64_t bytes) { base.bytes += bytes; });
   std::string pages;
   const auto write_parts_before = [&](uint64_t index) {

@@ -54,28 +54,33 @@ bool descends_from(Store& store, Stretch& stretch, Point commit, Evidence needed
   return stretch.lineage && stretch.lineage->has(commit).value_or(needed == Evidence::likelihood);
 }
 
+// For a stretch that is only a base. That may be dated far later than its commit, so only a restore's time shows that
+// it came after the other's end.
+bool was_restored_to_succeed(Store& store, Stretch& later, const Stretch& earlier, std::span<const Stretch> all, Evidence needed) {
+  const auto& [name, restoration] = later.source;
+  if (later.path.bases.empty() || restoration.time < earlier.end.time || later.first_serial < earlier.end.serial ||
+      later.path.bases.front()->name.times.low < earlier.end.time)
+    return false;
+  const CommitNumber number = later.first.number;
+  const auto follows = [&](const Stretch& other) {
+    return other.first.number < number && descends_from(store, later, other.first, Evidence::proof);
+  };
+  const auto is_its_older_base = [&](const Stretch& other) {
+    return other.source.name.id == later.source.name.id && follows(other);
+  };
+  const bool has_written_in_its_place = restoration.first_own != 0 && name.origin != 0 &&
+                                        name.origin == earlier.source.name.id && number >= restoration.first_own;
+  if (has_written_in_its_place || std::ranges::any_of(all, is_its_older_base)) return true;
+  if (needed == Evidence::proof) return false;  // one base under another name may as well be of a copy for tests
+  if (const Path::Step* other = earlier.path.step_with(number)) return other->object->name.tag != later.end.tag;
+  if (number > earlier.end.commit.number) return std::ranges::any_of(all, follows);
+  return earlier.first.number == number && earlier.first != later.first;
+}
+
 // A history that went another way counts from its first own commit. Until then it may be a copy that is only looked at.
-bool parted_after_the_end_of(Catalog& catalog, Stretch& later, const Stretch& earlier, Evidence needed) {
+bool parted_after_the_end_of(Catalog& catalog, const Stretch& later, const Stretch& earlier) {
   const auto is_shared = [&](CommitId commit) { return catalog.is_on(earlier.path, commit); };
   const std::vector<Path::Step>& steps = later.path.steps;
-  if (steps.empty()) {
-    // Under another name it may as well be a copy for tests.
-    const auto has_written_elsewhere = [&] {
-      if (const Path::Step* other = earlier.path.step_with(later.first.number))
-        return other->object->name.tag != later.end.tag;
-      if (later.first.number > earlier.end.commit.number)
-        return descends_from(catalog.store(), later, earlier.first, Evidence::proof);
-      return earlier.first.number == later.first.number && earlier.first != later.first;
-    };
-    const ops::Restoration& restoration = later.source.restoration;
-    const bool has_written_in_its_place = restoration.first_own != 0 && later.source.name.origin != 0 &&
-                                          later.source.name.origin == earlier.source.name.id &&
-                                          later.end.commit.number >= restoration.first_own;
-    // A base's time may be far later than its commit's, so only the restore's shows that this came after that end.
-    return restoration.time >= earlier.end.time && later.first_serial >= earlier.end.serial &&
-           !later.path.bases.empty() && later.path.bases.front()->name.times.low >= earlier.end.time &&
-           (has_written_in_its_place || (needed == Evidence::likelihood && has_written_elsewhere()));
-  }
   auto step = std::ranges::partition_point(
       steps, [&](const Path::Step& each) { return is_shared(each.object->name.parent); });
   if (step != steps.begin()) --step;
@@ -104,7 +109,7 @@ bool was_restored_beside(const Stretch& later, const Stretch& earlier) {
          earlier.source.name.id != later.source.name.id;
 }
 
-bool takes_place_of(Catalog& catalog, Stretch& later, const Stretch& earlier, Evidence needed) {
+bool takes_place_of(Catalog& catalog, Stretch& later, const Stretch& earlier, std::span<const Stretch> all, Evidence needed) {
   const bool follows_gap = later.first.number > earlier.end.commit.number;
   // An epoch has one line of commits, but a database may have been taken back along it.
   if (follows_gap && later.first.epoch == earlier.end.tag && !was_in_use_after(catalog, earlier, later.end))
@@ -113,7 +118,7 @@ bool takes_place_of(Catalog& catalog, Stretch& later, const Stretch& earlier, Ev
       (follows_gap && !was_restored_beside(later, earlier) &&
        descends_from(catalog.store(), later, earlier.end.point(), needed)))
     return later.first_serial >= earlier.end.serial && later.end.serial > earlier.end.serial;
-  return parted_after_the_end_of(catalog, later, earlier, needed);
+  return later.path.steps.empty() ? was_restored_to_succeed(catalog.store(), later, earlier, all, needed) : parted_after_the_end_of(catalog, later, earlier);
 }
 
 }  // namespace
@@ -129,7 +134,7 @@ std::vector<End> latest_among(Catalog& catalog, const std::vector<End>& ends, Ev
   std::vector<End> latest;
   for (const Stretch& stretch : stretches) {
     const auto replaces_it = [&](Stretch& other) {
-      return &other != &stretch && takes_place_of(catalog, other, stretch, needed);
+      return &other != &stretch && takes_place_of(catalog, other, stretch, stretches, needed);
     };
     if (std::none_of(stretches.rbegin(), stretches.rend(), replaces_it)) latest.push_back(stretch.end);
   }

@@ -18,5 +18,5 @@
 |---|---|
 | between two bad pages of one image; beside one on a full disk, or while a snapshot needs that image's past | An image is one extent, a tight piece has no room for the bundle, and a past rests on the image. `compact` fails, and says so |
 | under a damaged bundle, or in the leaves below a damaged branch | Those bytes are needed if the disk comes right, and by `salvage`. `compact` fails, and says so |
-| in the log that is kept for an archive that is behind | It is the archive's only source for those commits. `wharf archive forget` ends that |
+| in the log that is kept for an archive that is behind | It is the archive's only source for those commits, whose moments it has promised to restore, so the rows cannot both go and be archived. They go once the archive has caught up, with no second `compact`, or after `wharf archive forget` |
 | in the log of an earlier database of that name | A main file that was deleted looks like one that was moved to another disk, whose confirmed commits only that log has. `wharf compact` names it |

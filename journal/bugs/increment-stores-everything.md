@@ -25,5 +25,5 @@ The README admitted it, and a fixer, which is a model, reproduced it: an increme
 - **Cause:** a dropped table's pages counted among those that the database might go on using. But garbage comes into use again only by being written.
 - **Fix:** the backup finds those pages by freeing only the garbage in a second private copy, and leaves their stamps out. The script's increment fell from every page to 6 of 2,516.
 - **Cost:** such a backup walks the dropped table twice.
-- **Test:** `Backup.AnUnfinishedDropCosts*`.
+- **Test:** `Backup.AnUnfinishedDropCosts*`. `BackupWithNoCommit.IsNotTakenForTheStart*` needs a backup that asks for every page, and now gets it from a killed large transaction in place of a killed drop. Its assertions are the same.
 - **Left:** a backup that had to merge a committed large transaction by itself still asks for every page, since the database may go on using the table's old pages that it changed.

@@ -9,6 +9,8 @@
 **Fix.** Each base has a lineage, which is the database's own list of epochs. A stretch follows an end only if that list has the end's commit. Where it is missing or too short, a restore still goes by the numbers, so that older archives restore as before,
 but pruning keeps the end. Pruning also no longer gives up a history for one base of a database that was restored under another name.
 
+A tester, also a model, found that this left an archive of nightly bases ambiguous for good after such a restore. So a second base with further commits settles it (`Copies.OneThatWasRestoredElsewhere*`).
+
 **Test.** `Copies.APlainOneWithMoreCommits*`, `Copies.OneBaseOfOneThatWasRestoredElsewhere*`, `Archive.GivesUpWhatCameBeforeAGap*`, and the model `ForkedHistories.ThatHaveOnlyBases*`.
 
 **Cost.** One more object for each base, of 16 bytes an epoch. Pruning passes a gap in an older archive only after a new base or an archived commit. An older release's pruning still has the bug.

@@ -80,7 +80,8 @@ LogPosition TidyPages::oldest_left_out(Meter& meter) {
   // Garbage comes into use again only by being written, so its age does not count.
   TidyPages without_garbage(snapshot_, stamp_, SpilledPages(std::nullopt));
   without_garbage.destroy(garbage_roots_, meter);
-  const std::vector<tree::Run> free = tree::free_runs(snapshot_), free_or_garbage = tree::free_runs(without_garbage);
+  const std::vector<tree::Run> free = tree::free_runs(snapshot_),
+                               free_or_garbage = tree::free_runs(without_garbage);
   for (const tree::Run& run : tree::runs_in_use(snapshot_)) {
     for (PageId id = run.first; id < run.end(); ++id) {
       if (tree::is_among(free_or_garbage, id) && !tree::is_among(free, id)) continue;

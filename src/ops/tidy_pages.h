@@ -61,9 +61,9 @@ class TidyPages final : public PageEditor {
   SpilledPages spilled_;
   bool has_touched_tables_ = false;
   std::vector<PageId> garbage_roots_;
-  Copies reloaded_;                  // of those, lately
-  Copies copies_;                    // which are newer than any that was spilled
-  Copies drafts_;  // of the step under way, which may still hold the versions from before it
+  Copies reloaded_;  // of those, lately
+  Copies copies_;    // which are newer than any that was spilled
+  Copies drafts_;    // of the step under way, which may still hold the versions from before it
 };
 
 }  // namespace wharf::ops

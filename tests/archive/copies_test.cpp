@@ -222,6 +222,25 @@ TEST_F(Copies, OneBaseOfOneThatWasRestoredElsewherePrunesNoHistory) {
   }
 }
 
+TEST_F(Copies, OneThatWasRestoredElsewhereTakesOverAnArchiveOfBasesAlone) {
+  const auto pass_a_day = [&](int commits) {
+    State state = write(commits);
+    take_base();
+    database_.reset();
+    expect_command({"archive", "forget", path_}, 0);
+    return state;
+  };
+  const State good = pass_a_day(1), bad = pass_a_day(5);
+  use(directory_.file("new.db"));
+  expect_command({"restore", path_, "--archive", place_, "--until", good.point}, 0);
+  for (int days = 0; days < 2; ++days) {
+    expect_restores("latest", pass_a_day(20));
+    expect_restores(bad.point, bad);
+    expect_command({"archive", "prune", place_, "--keep", "0s"}, 0);
+  }
+  EXPECT_EQ(files_in("base").size(), 1U);
+}
+
 TEST_F(Archive, GivesUpWhatCameBeforeAGapOnlyForABaseThatIsKnownToHaveIt) {
   const State early = write();
   take_base();

@@ -53,7 +53,8 @@ TEST_F(Archive, InAFolderThatIsMovedAwayABaseFails) {
     write();
     at_next_head = [&] { fs::rename(place_, directory_.file("moved")); };
   };
-  Archiver archiver({.database = path_, .store = {.place = place_}, .log = [](const std::string& /*line*/) {}});
+  Archiver archiver(
+      {.database = path_, .store = {.place = place_}, .log = [](const std::string& /*line*/) {}});
   EXPECT_TRUE(caught([&] { archiver.take_base_now(); }, Errc::io));
   EXPECT_THAT(files_in("base"), testing::IsEmpty());
 }
@@ -100,7 +101,8 @@ TEST_F(Archive, OnExt4WithNoJournalLeavesNoRemovedInodeLiveOnTheDisk) {
       return;
     removals_synced = 0;
     const std::unique_ptr<Store> store = open_store({place_});
-    for (const char* name : {head_name, head_name, "pages/a/0", "pages/a/1"}) store->put(name, std::string_view("bytes"));
+    for (const char* name : {head_name, head_name, "pages/a/0", "pages/a/1"})
+      store->put(name, std::string_view("bytes"));
     store->remove({"pages/a/0", "pages/a/1"});
     *count = removals_synced;
   });

@@ -228,7 +228,10 @@ TEST_F(BackupWithNoCommit, IsNotTakenForTheStartOfAChainThatIsOlder) {
   chain_ = {archived};
   next_since_ = 2;  // what such a backup of release 0.2 asked for, which is every page
   add_backup(db());
-  kill_at("txn.freed_chunk", drop);
+  kill_at("txn.published", [&](Transaction& transaction) {
+    drop(transaction);
+    put_all(transaction, table_, numbered_rows(3000, 50, 1));
+  });
   {
     Options hasty = options_;
     hasty.timeout = 20ms;

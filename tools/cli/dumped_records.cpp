@@ -33,7 +33,8 @@ bool has_records_called(Snapshot& snapshot, std::string_view name) {
 }
 
 bool belongs_to_records(Snapshot& snapshot, const std::string& table) {
-  return table.starts_with(catalogue_name) && table != catalogue_name && has_records_called(snapshot, owner_of(table));
+  return table.starts_with(catalogue_name) && table != catalogue_name &&
+         has_records_called(snapshot, owner_of(table));
 }
 
 std::vector<DumpPart> parts_of(Snapshot& snapshot, const std::string& table) {
@@ -108,7 +109,8 @@ std::map<std::string, Table> LoadedRecords::create_guards(Transaction& transacti
     const std::optional<std::string> now = catalogue ? transaction.get(*catalogue, owner) : std::nullopt;
     const auto old = old_definitions_.find(owner);
     if (old == old_definitions_.end() ? now.has_value() : now != old->second)
-      throw Error(Errc::conflict, fmt::format(R"(the records "{}" were defined or changed during the load)", escaped(owner)));
+      throw Error(Errc::conflict,
+                  fmt::format(R"(the records "{}" were defined or changed during the load)", escaped(owner)));
     const std::string name = records::load_guard_name({.name = owner});
     guards[name] = transaction.create_table(name);
   }

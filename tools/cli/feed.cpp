@@ -202,7 +202,8 @@ void add_feed_commands(Program& program) {
       ->transform(CLI::AsNumberWithUnit(units, CLI::AsNumberWithUnit::UNIT_REQUIRED).description("AGE"))
       ->check(seconds_check().description(""));
   enabler.add_option("--keep-size", given->keep_bytes, "The most that the feed may take [4GB at first]")
-      ->transform(CLI::AsSizeValue(false).description("SIZE"))->transform(CLI::Validator(as_decimal, ""));
+      ->transform(CLI::AsSizeValue(false).description("SIZE"))
+      ->transform(CLI::Validator(as_decimal, ""));
 
   CLI::App& disabler =
       add("disable", "Leave tables out from now on, or end the feed",

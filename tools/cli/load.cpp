@@ -157,7 +157,8 @@ class BulkTableLoader final : public Loader {
       database().update([&](Transaction& transaction) {
         if (saved_orders_) tables().restore_orders(transaction);
         const auto drop_if_empty = [&](const std::string& name, Table table) {
-          if (transaction.find_table(name) == table && !transaction.scan(table).first()) transaction.drop_table(table);
+          if (transaction.find_table(name) == table && !transaction.scan(table).first())
+            transaction.drop_table(table);
         };
         for (const auto& [name, table] : guards_) drop_if_empty(name, table);
         for (const auto& [name, table] : created_) {

@@ -216,7 +216,8 @@ void add_rate_option(CLI::App& command, uint64_t& rate) {
   command
       .add_option("--rate", rate,
                   fmt::format("Bytes a second at most, such as 50MB; 0 for no limit [{}MB]", rate >> 20))
-      ->transform(CLI::AsSizeValue(false).description("SIZE"))->transform(CLI::Validator(as_decimal, ""));
+      ->transform(CLI::AsSizeValue(false).description("SIZE"))
+      ->transform(CLI::Validator(as_decimal, ""));
 }
 
 }  // namespace

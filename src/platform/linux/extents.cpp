@@ -46,7 +46,8 @@ void File::make_block_of_extents() const {
 
 void sync_removal(int descriptor) {
   const Uncancellable uncancellable;
-  if (struct stat status{}; fstat(descriptor, &status) == 0 && status.st_nlink == 0 && is_ext4_with_no_journal(descriptor))
+  if (struct stat status{};
+      fstat(descriptor, &status) == 0 && status.st_nlink == 0 && is_ext4_with_no_journal(descriptor))
     uninterrupted([&] { return fsync(descriptor); });
 }
 
