@@ -95,3 +95,12 @@ It did not see the copy of the checker of quorums.
 | `Times`, `Place`, `Locks.AWriterPasses…`, `LoopDisk`, the archive's model and folder, and the simulator's files serve new cases | The old cases and assertions are the same |
 | `Standbys.MistakesAreRefusedWithTheirCauses` removes a relay's folder before it creates a stranger's database | None may be created beside one now. The refusals are the same |
 | `scripts/test` keeps the test of a very long kept log from ThreadSanitizer | Release 0.6 did not have that test |
+
+## The last two changes
+
+A fixer, which is a model and wrote neither, judged these after the release.
+
+| change | verdict |
+|---|---|
+| `ClusterArchive.HasTheGapThatANewStandbyLeft…` waits until `verify` exits with 0, and not for "filled a gap" in a log (2092def8) | As strict. `verify` fails for any gap, and every moment of the gap must still restore. The test passed 150 times of 150 at a load of about 25. With `fill_gaps` emptied it was still waiting after 200 s. It no longer checks that line of the log |
+| `command.misreads` expects "it starts with Ctrl-Z", and not "the header appears again" (7541e32e) | Stricter. The same input must be refused at the same line with the same status, and two inputs were added. The next cases still check a repeated header |

@@ -22,6 +22,7 @@ struct Base {
   BaseName name;
   uint64_t bytes = 0;  // of its parts
   bool is_damaged = false;
+  bool has_damaged_lineage = false;  // it can be restored all the same
 };
 
 // All that the archive has of one history, without a gap, up to `last`.

@@ -45,25 +45,25 @@ Stretch stretch_to(Catalog& catalog, const End& end) {
 }
 
 // Whether a commit from before the stretch led to it. A higher number does not show that: a copy may have had more commits.
-bool descends_from(Store& store, Stretch& stretch, Point commit, Evidence needed) {
-  const auto read = [&] {
-    stretch.lineage =
-        stretch.path.bases.empty() ? Lineage() : read_lineage(store, stretch.path.bases.back()->name);
-  };
-  if (!stretch.lineage) caught(read, Errc::corrupt);
+bool descends_from(Catalog& catalog, Stretch& stretch, Point commit, Evidence needed) {
+  if (stretch.path.bases.empty()) return needed == Evidence::likelihood;
+  Base& base = *stretch.path.bases.back();
+  const auto read = [&] { stretch.lineage = read_lineage(catalog.store(), base.name); };
+  if (const std::optional<Error> error = stretch.lineage ? std::nullopt : caught(read, Errc::corrupt))
+    catalog.note_damage(base.has_damaged_lineage, *error);
   return stretch.lineage && stretch.lineage->has(commit).value_or(needed == Evidence::likelihood);
 }
 
 // For a stretch that is only a base. That may be dated far later than its commit, so only a restore's time shows that
 // it came after the other's end.
-bool was_restored_to_succeed(Store& store, Stretch& later, const Stretch& earlier, std::span<const Stretch> all, Evidence needed) {
+bool was_restored_to_succeed(Catalog& catalog, Stretch& later, const Stretch& earlier, std::span<const Stretch> all, Evidence needed) {
   const auto& [name, restoration] = later.source;
   if (later.path.bases.empty() || restoration.time < earlier.end.time || later.first_serial < earlier.end.serial ||
       later.path.bases.front()->name.times.low < earlier.end.time)
     return false;
   const CommitNumber number = later.first.number;
   const auto follows = [&](const Stretch& other) {
-    return other.first.number < number && descends_from(store, later, other.first, Evidence::proof);
+    return other.first.number < number && descends_from(catalog, later, other.first, Evidence::proof);
   };
   const auto is_its_older_base = [&](const Stretch& other) {
     return other.source.name.id == later.source.name.id && follows(other);
@@ -116,9 +116,9 @@ bool takes_place_of(Catalog& catalog, Stretch& later, const Stretch& earlier, st
     return true;
   if (later.first == earlier.end.point() ||
       (follows_gap && !was_restored_beside(later, earlier) &&
-       descends_from(catalog.store(), later, earlier.end.point(), needed)))
+       descends_from(catalog, later, earlier.end.point(), needed)))
     return later.first_serial >= earlier.end.serial && later.end.serial > earlier.end.serial;
-  return later.path.steps.empty() ? was_restored_to_succeed(catalog.store(), later, earlier, all, needed) : parted_after_the_end_of(catalog, later, earlier);
+  return later.path.steps.empty() ? was_restored_to_succeed(catalog, later, earlier, all, needed) : parted_after_the_end_of(catalog, later, earlier);
 }
 
 }  // namespace

@@ -196,7 +196,7 @@ TEST_F(Copies, APlainOneWithMoreCommitsNeitherPassesForTheLatestNorPrunesIt) {
     take_base();
     expect_command({"archive", "base", other, place_}, 0);
     if (is_lineage_damaged) std::ranges::for_each(files_in("lineage"), spoil);
-    expect_command(restoring("latest"), 2, last.point);
+    expect_command(restoring("latest"), is_lineage_damaged ? 3 : 2, last.point);
     expect_command({"archive", "prune", place_, "--keep", "0s"}, 0, "2 histories");
     expect_restores(last.point, last);
     fs::remove_all(place_);
