@@ -21,4 +21,4 @@ or by an older release, or put back with no kept log, take over only with a comm
 As the guide says, any copy takes over if it commits, and archives that, after the other's archiver last ran.
 
 **Still open.** A tester, which is a model, showed that a plain copy with no note and no kept log passes for the latest if it has had more commits than the live database
-(`archive/plain-copy-with-more-commits-passes-for-the-latest`). No cure for that has been tried.
+(`archive/plain-copy-with-more-commits-passes-for-the-latest`). That has [a fix of its own](plain-copy-passed-for-the-latest.md).
