@@ -212,8 +212,8 @@ Found find_goal(Catalog& catalog, const Goal& goal) {
     points += concat(points.empty() ? "" : ", or ", cli::point_text(landmark.point), " of ",
                      time_text(landmark.time));
   if (std::ranges::any_of(catalog.bases(), &Base::has_damaged_lineage)) {
-    fail(Errc::corrupt, catalog.store().place(), "cannot tell its latest commit, since ", catalog.damage().back(),
-         "; take a new base, or give a point: ", points);
+    fail(Errc::corrupt, catalog.store().place(), "cannot tell its latest commit, since ",
+         catalog.damage().back(), "; take a new base, or give a point: ", points);
   }
   fail(Errc::invalid_argument, catalog.store().place(), describe(goal), " is ambiguous, since ",
        goal.kind == Kind::time ? "a clock was set back or " : "",

@@ -56,10 +56,11 @@ bool descends_from(Catalog& catalog, Stretch& stretch, Point commit, Evidence ne
 
 // For a stretch that is only a base. That may be dated far later than its commit, so only a restore's time shows that
 // it came after the other's end.
-bool was_restored_to_succeed(Catalog& catalog, Stretch& later, const Stretch& earlier, std::span<const Stretch> all, Evidence needed) {
+bool was_restored_to_succeed(Catalog& catalog, Stretch& later, const Stretch& earlier,
+                             std::span<const Stretch> all, Evidence needed) {
   const auto& [name, restoration] = later.source;
-  if (later.path.bases.empty() || restoration.time < earlier.end.time || later.first_serial < earlier.end.serial ||
-      later.path.bases.front()->name.times.low < earlier.end.time)
+  if (later.path.bases.empty() || restoration.time < earlier.end.time ||
+      later.first_serial < earlier.end.serial || later.path.bases.front()->name.times.low < earlier.end.time)
     return false;
   const CommitNumber number = later.first.number;
   const auto follows = [&](const Stretch& other) {
@@ -69,10 +70,13 @@ bool was_restored_to_succeed(Catalog& catalog, Stretch& later, const Stretch& ea
     return other.source.name.id == later.source.name.id && follows(other);
   };
   const bool has_written_in_its_place = restoration.first_own != 0 && name.origin != 0 &&
-                                        name.origin == earlier.source.name.id && number >= restoration.first_own;
+                                        name.origin == earlier.source.name.id &&
+                                        number >= restoration.first_own;
   if (has_written_in_its_place || std::ranges::any_of(all, is_its_older_base)) return true;
-  if (needed == Evidence::proof) return false;  // one base under another name may as well be of a copy for tests
-  if (const Path::Step* other = earlier.path.step_with(number)) return other->object->name.tag != later.end.tag;
+  if (needed == Evidence::proof)
+    return false;  // one base under another name may as well be of a copy for tests
+  if (const Path::Step* other = earlier.path.step_with(number))
+    return other->object->name.tag != later.end.tag;
   if (number > earlier.end.commit.number) return std::ranges::any_of(all, follows);
   return earlier.first.number == number && earlier.first != later.first;
 }
@@ -109,16 +113,17 @@ bool was_restored_beside(const Stretch& later, const Stretch& earlier) {
          earlier.source.name.id != later.source.name.id;
 }
 
-bool takes_place_of(Catalog& catalog, Stretch& later, const Stretch& earlier, std::span<const Stretch> all, Evidence needed) {
+bool takes_place_of(Catalog& catalog, Stretch& later, const Stretch& earlier, std::span<const Stretch> all,
+                    Evidence needed) {
   const bool follows_gap = later.first.number > earlier.end.commit.number;
   // An epoch has one line of commits, but a database may have been taken back along it.
   if (follows_gap && later.first.epoch == earlier.end.tag && !was_in_use_after(catalog, earlier, later.end))
     return true;
-  if (later.first == earlier.end.point() ||
-      (follows_gap && !was_restored_beside(later, earlier) &&
-       descends_from(catalog, later, earlier.end.point(), needed)))
+  if (later.first == earlier.end.point() || (follows_gap && !was_restored_beside(later, earlier) &&
+                                             descends_from(catalog, later, earlier.end.point(), needed)))
     return later.first_serial >= earlier.end.serial && later.end.serial > earlier.end.serial;
-  return later.path.steps.empty() ? was_restored_to_succeed(catalog, later, earlier, all, needed) : parted_after_the_end_of(catalog, later, earlier);
+  return later.path.steps.empty() ? was_restored_to_succeed(catalog, later, earlier, all, needed)
+                                  : parted_after_the_end_of(catalog, later, earlier);
 }
 
 }  // namespace

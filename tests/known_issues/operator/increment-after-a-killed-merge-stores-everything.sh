@@ -6,12 +6,12 @@ timeout 90 python3 - <<'PY'
 import os, signal, sys, wharf
 with wharf.open("db") as db:
     cards = db.table("cards")
-    db.bulk_load(cards, ((b"%06d" % number, b"old") for number in range(400_000)))
-    db.bulk_load(db.table("kept"), ((b"%06d" % number, bytes(1000)) for number in range(30_000)))
+    db.bulk_load(cards, ((b"%06d" % number, b"old" * 60) for number in range(400_000)))
+    db.bulk_load(db.table("kept"), ((b"%06d" % number, bytes(1000)) for number in range(100_000)))
     if not (writer := os.fork()):
         db.update(lambda txn: [txn.put(cards, b"%06d" % number, b"new") for number in range(0, 400_000, 2)])
         os._exit(0)
-    while db.snapshot().get(cards, b"000000") == b"old":
+    while db.snapshot().get(cards, b"000000") != b"new":
         pass
     if os.environ.get("CONTROL") != "1":
         os.kill(writer, signal.SIGKILL)
