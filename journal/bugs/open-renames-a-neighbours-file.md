@@ -6,8 +6,13 @@ And in `/tmp`, four bytes in a stranger's `db-wal` made the owner's open fail.
 **Cause.** Every file of that name that was empty or began with four zeros passed for SQLite's. One that could not be renamed was an error, whoever had made it.
 
 **Fix.** A journal with no magic number must have the shape of SQLite's: a sector's and a page's size in its header, or exactly one sector of zeros. An empty log needs SQLite's `-shm` beside it, and an empty journal stays.
-In a sticky directory, only a log of the database's owner is an error.
+In a sticky directory, a log that cannot be renamed is an error only if it is large enough to hold a page.
 
 **Tests.** `Neighbours.AFileThatIsEmptyOrOnlyStartsWithZerosIsNotTakenForSqlites` and `Privacy.AStrangersLogOfSqlitesStopsNoOpen`.
 
 **Cost.** A SQLite connection with exclusive locking, whose file is replaced while it is open, keeps its journal or log if that is empty just then, and could fill it later. Nothing tells that file from another program's.
+
+**Tried and taken out.** At first every other user's log was left in silence. A tester, which is a model, suspected a loss, and real SQLite showed it: one plain read wrote a teammate's log over confirmed rows.
+So did the owner's own read of a database of mode 600, so it is not enough to ask whether the log's owner may write the database (`Privacy.AnotherUsersLogOfSqlitesThatCanHoldAPageStopsTheOpen`).
+
+**Left.** A stranger who writes such a log can still stop opens (`rights/strangers-sqlite-log-stops-opens`).

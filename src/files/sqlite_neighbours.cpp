@@ -15,13 +15,13 @@ using platform::File;
 
 // These numbers are from https://sqlite.org/fileformat.html.
 constexpr platform::ByteRange sqlite_locks{0x40000000, 512};
+constexpr uint32_t size_min = 512, size_max = 65536;  // of a sector, and of a page
 
 enum class Content { foreign, blank, pages };
 
 // Until a journal is synced, its header lacks the magic number and the count. Once it is spent, the whole header is zeros.
 // That fills a sector, and is followed by a page's number.
 bool is_idle_journal(const File& file) {
-  constexpr uint32_t size_min = 512, size_max = 65536;  // of a sector, and of a page
   std::vector<char> bytes(size_max + sizeof(uint32_t));
   file.read(0, bytes);
   const auto is_size = [](uint32_t size) {
@@ -49,8 +49,9 @@ Content content_of(const File& file, const platform::Path& database) {
   return is_blank ? Content::blank : Content::foreign;
 }
 
-// In a sticky directory, anyone can leave a file that the database's users cannot move.
-void set_aside(const File& log, Content content, const File& database) {
+// In a sticky directory, anyone can leave a file that the database's users cannot move. SQLite uses its pages whoever
+// owns it.
+void set_aside(const File& log, Content content) {
   try {
     for (int number = 1;; ++number) {
       if (platform::rename_to_free_name(log.path(),
@@ -59,8 +60,8 @@ void set_aside(const File& log, Content content, const File& database) {
     }
   } catch (const Error& error) {
     if (!log.has_its_name()) return;  // another opener was first
-    const bool has_owners_pages = content == Content::pages && log.status().owner == database.status().owner;
-    if (!has_owners_pages && platform::may_be_a_strangers(log.path())) return;
+    const bool has_pages = content == Content::pages && log.status().size >= size_min;
+    if (!has_pages && platform::may_be_a_strangers(log.path())) return;
     fail(error.code(), log.path(),
          "SQLite left this file, and any SQLite program would write it over the database; move it away (",
          error.what(), ")");
@@ -87,7 +88,7 @@ void set_sqlite_logs_aside(const File& file, const platform::Path& name) {
     const Content content = log ? content_of(*log, name) : Content::foreign;
     // If a SQLite file has taken our name, the log is that file's.
     if (!log || content == Content::foreign || !file.has_its_name()) continue;
-    set_aside(*log, content, file);
+    set_aside(*log, content);
     file.sync_directory(name);
   }
 }
