@@ -17,6 +17,7 @@ That left an overlay with no `/proc` and no thread at the door, where one thread
 | the handle | now | test |
 |---|---|---|
 | uses no socket | Nobody else has its description of the memory, and its mapping keeps that. So it locks its byte there too, where 0.7.0 also looks | `Place.OnAnOverlayWithNoProcAndNoSocketAHandleWhoseDescriptorsWereClosedKeepsItsSlots` |
+| should use the socket, but could not get one | A tester, which is a model, found it refused. It now gives up the socket for good, and does as above | `Place.OnAnOverlayWithNoProcAFilterMayRefuseSockets` |
 | uses the socket, but has no thread with descriptors of its own | All members share that description, so a lock in it shows nothing. The open is refused, and names the cures | `Place.OnAnOverlayAnOpenIsRefusedIfNothingButItsDescriptorsWouldKeepItsLocks` |
 
 That refusal is the cost. As with `/proc`, the lock is secured at the end of the open, before any transaction.

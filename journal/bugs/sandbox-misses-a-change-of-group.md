@@ -33,6 +33,13 @@ Since it cannot be sure to see that time, it must refuse whenever the log is ano
 
 At first a recovery there also left such a log for one of its own. A tester, which is a model, showed that one read from the sandbox then shut the owner out of an archived database, or emptied the log that its archive needed. That was taken out.
 
+The same tester found two more faults of the refusal:
+
+| fault | fix | test |
+|---|---|---|
+| It hit an archiver's first record, which only asks for the log to be kept | A relay's or an archiver's record with no pages is exempt | `PlantedInASandbox.AnArchiverMayHaveATeammatesLogKept` |
+| A sandbox that runs as 65534 took the unmapped owner's log for its own, so its first commit was stored, and left in doubt | The kernel is asked who owns the log | `PlantedInASandbox.OneWhoIsNobodyThere*` |
+
 **Tests.** `PlantedInASandbox.NoCommitGoesTo*` and `PlantedInASandbox.ARecoveryKeepsSuchALog`.
 
 **Cost.** A container that reaches a database through an unmapped group, or beside unmapped users in its access list, cannot commit in a session that another user began. The opposite order already shut those users out.

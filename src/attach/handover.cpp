@@ -195,8 +195,16 @@ void Handover::try_answer() noexcept {
   if (!should_answer()) return;
   if (!main_.errors().attempt("door.answer", [&] { door().answer(memory()); }))
     return reached("door.has_no_thread");  // it is tried again
+  has_answered_ = true;
   is_answering_.store(1);
   note_who_keeps_locks();
+}
+
+bool Handover::try_keep_description() {
+  const std::lock_guard lock(mutex_);
+  if (uses_socket_ && (!came_without_socket_ || has_answered_)) return false;
+  keeps_description_.store(1);
+  return true;
 }
 
 void Handover::stop_answering() noexcept {

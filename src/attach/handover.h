@@ -47,11 +47,11 @@ class Handover {
   void try_answer() noexcept;
   void stop_answering() noexcept;
   bool is_answering() const { return is_answering_.load() != 0; }
-  bool shares_description() const { return uses_socket_; }  // of the memory, with other handles
-  bool locks_are_kept() const {
-    return locks_are_kept_.load() != 0;
-  }  // on the main file, if its descriptor is closed
-  bool should_answer() const { return uses_socket_ && !is_answering(); }
+  // False if another handle may have this description of the memory. Otherwise none will, since this one never answers.
+  bool try_keep_description();
+  // On the main file, if its descriptor is closed.
+  bool locks_are_kept() const { return locks_are_kept_.load() != 0; }
+  bool should_answer() const { return uses_socket_ && !is_answering() && keeps_description_.load() == 0; }
   bool came_without_socket() const { return came_without_socket_; }  // so it hears no knock before `tend`
   // For attach/parking.h. The first adds a member's byte to those locks. After the second, the handle may drop its two.
   bool try_park_locks(std::vector<platform::ByteLock> on_main, const platform::File& log,
@@ -86,9 +86,10 @@ class Handover {
   std::optional<platform::File> memory_;
   bool came_without_socket_ = false;
   bool mappings_keep_locks_ = true;
-  Atomic<uint32_t> is_answering_{}, locks_are_kept_{};
+  Atomic<uint32_t> is_answering_{}, locks_are_kept_{}, keeps_description_{};
   platform::Mutex mutex_;  // for the rest, once this is a member
   std::optional<platform::Door> door_;
+  bool has_answered_ = false;
   platform::FileTime rights_followed_at_ = 0;  // the main file's time of change
 };
 

@@ -51,7 +51,7 @@ bool Parking::park_incarnation(const Region& region) {
 // handle's life only in a description that no other has.
 void Parking::secure_incarnation() const {
   if (handover_.locks_are_kept() ||
-      (!handover_.shares_description() &&
+      (handover_.try_keep_description() &&
        handover_.memory().try_lock(Region::lock_byte(voucher_), 1, LockKind::shared)))
     return;
   fail(Errc::io, files_.path(),

@@ -30,7 +30,7 @@ bool FileChecks::is_busy() {
 // The first commit of each period, in any process, looks at the rights too, so that after a quiet spell the log is narrowed
 // before it gets rows. That commit also keeps the main file's time fresh, since commits do not write to it. Setting the time
 // waits for anyone who is writing to the file, so no flush does it.
-void FileChecks::before_ordering() {
+void FileChecks::before_ordering(bool has_rows) {
   const uint64_t period = platform::file_time_now() / tending_interval;
   const uint64_t last = region_->marks.tended_in.load();
   if (last != period || region_->marks.has_guest.load() != 0 || region_->marks.files_in_doubt.load() != 0) {
@@ -38,7 +38,7 @@ void FileChecks::before_ordering() {
     // A process can change its user, and root can give the log away.
     if (region_->marks.has_guest.load() == 0 && statuses.log.owner != platform::own_user())
       region_->marks.has_guest.store(1);
-    check_rights(statuses);
+    check_rights(statuses, has_rows);
   } else if (region_->log.head.key() <= region_->flush.durable.load() && !is_busy()) {
     files_.check_names();
   }
@@ -69,10 +69,9 @@ uint64_t FileChecks::digest_of_rights(const FileSet::Statuses& statuses) const {
 }
 
 // Only rights that needed no change count as seen, or the same change would be missed the next time that it is due.
-void FileChecks::check_rights(const FileSet::Statuses& statuses) {
+void FileChecks::check_rights(const FileSet::Statuses& statuses, bool has_rows) {
   const uint64_t rights = digest_of_rights(statuses);
-  if (rights == rights_seen_.get()) return;
-  files_.side().require_fit_for_rows();
+  if (rights == rights_seen_.get() || !files_.side().require_fit(has_rows)) return;
   if (digest_of_rights(files_.check_names()) == rights) rights_seen_.set(rights);
 }
 

@@ -14,14 +14,14 @@ class FileChecks {
  public:
   FileChecks(const Region& region, const FileSet& files);
 
-  void before_ordering();  // it makes no system call for a commit that has to queue for its flush
+  void before_ordering(bool has_rows);  // it makes no system call for a commit that has to queue for its flush
   void in_flush(const std::optional<platform::FileStatus>& log) noexcept;
   void after_flush();
 
  private:
   bool is_busy();  // ask once for each commit that is alone
   uint64_t digest_of_rights(const FileSet::Statuses& statuses) const;
-  void check_rights(const FileSet::Statuses& statuses);
+  void check_rights(const FileSet::Statuses& statuses, bool has_rows = true);
 
   const Region& region_;
   const FileSet& files_;

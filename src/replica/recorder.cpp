@@ -7,7 +7,7 @@
 namespace wharf::replica {
 
 LogPosition Recorder::commit(const Build& build, const NodeEdit& edit, const std::function<void()>& shrink) {
-  committer().act_for_relay(&edit);
+  committer().act_for_relay(&edit, /*has_rows=*/build != nullptr);
   const ScopeExit end([&]() noexcept { committer().act_for_relay(nullptr); });
   const auto build_draft = [&](PageEditor& /*pages*/) {
     committer().draft().add_commit();
@@ -33,7 +33,7 @@ void Recorder::change_durably(const Change& change) {
 }
 
 void Recorder::open_generation(const NodeEdit& edit) {
-  committer().act_for_relay(&edit);
+  committer().act_for_relay(&edit, /*has_rows=*/false);
   const ScopeExit end([&]() noexcept { committer().act_for_relay(nullptr); });
   committer().open_generation(pager_.deadline());
 }

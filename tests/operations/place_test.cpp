@@ -201,6 +201,17 @@ TEST_F(Place, OnAnOverlayAnOpenIsRefusedIfNothingButItsDescriptorsWouldKeepItsLo
               }).succeeds());
 }
 
+TEST_F(Place, OnAnOverlayWithNoProcAFilterMayRefuseSockets) {
+  if (!may_mount()) GTEST_SKIP() << "mounts are not permitted here";
+  const std::string top = directory("top"), path = top + "/merged/db";
+  EXPECT_TRUE(Child([&] {
+                mount_overlay_in(top);
+                ASSERT_TRUE(filter_calls({SYS_socket, SYS_socketpair}, SECCOMP_RET_ERRNO | EPERM));
+                instrumented::always_choose("open.keeps_incarnation_on_main");
+                commit(open(path), "with no socket");
+              }).succeeds());
+}
+
 TEST_F(Place, OnAnOverlayAHandleWhoseDescriptorsWereClosedReadsNothingStale) {
   if (!may_mount()) GTEST_SKIP() << "mounts are not permitted here";
   const std::string top = directory("top"), path = top + "/merged/db";
@@ -395,6 +406,12 @@ TEST_F(Privacy, AStrangersLogOfSqlitesStopsNoOpen) {
   as(stranger, [&] { write_file(path_ + "-wal", "\x37\x7f\x06\x82"); });
   ASSERT_EQ(chmod((path_ + "-wal").c_str(), 0644), 0);
   as(alice, [&] { store_secret(open(path_)); });
+}
+
+TEST_F(Privacy, AnotherUsersLogOfSqlitesThatCanHoldAPageStopsTheOpen) {
+  as(bob, [&] { write_file(path_ + "-wal", "\x37\x7f\x06\x82" + std::string(4096, 'p')); });
+  ASSERT_EQ(chmod((path_ + "-wal").c_str(), 0644), 0);
+  as(alice, [&] { EXPECT_THAT([&] { open(path_); }, FailsWith(Errc::io, "SQLite left this file")); });
 }
 
 TEST_F(Privacy, AGuestsFilesThatCannotBeRemovedAreEmptiedAndUsedAgain) {

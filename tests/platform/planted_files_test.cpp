@@ -19,6 +19,8 @@
 #include "operations/fixture.h"
 #include "platform/call_filter.h"
 #include "platform/calls.h"
+#include "replica/recorder.h"
+#include "replica/tap.h"
 #include "shared/region.h"
 
 namespace wharf::test {
@@ -205,12 +207,12 @@ class PlantedInASandbox : public Planted {
     give(path_, alice, team, 0660);
   }
 
-  static bool try_enter() {
+  static bool try_enter(uid_t inside = alice) {
     become(alice);
     const auto set = [](const char* file, const std::string& text) {
       return (std::ofstream(concat("/proc/self/", file)) << text << std::flush).good();
     };
-    const std::string own = concat(alice, " ", alice, " 1");
+    const std::string own = concat(inside, " ", alice, " 1");
     return prctl(PR_SET_DUMPABLE, 1) == 0 && unshare(CLONE_NEWUSER) == 0 && set("uid_map", own) &&
            set("setgroups", "deny") && set("gid_map", own);
   }
@@ -247,6 +249,29 @@ void expect_to_read_but_not_commit(const Database& database) {
 TEST_F(PlantedInASandbox, NoCommitGoesToATeammatesLogThatIsOpenToAnUnmappedGroup) {
   bob_reads_log_after([&] { give(path_, alice, eve, 0660); }, expect_to_read_but_not_commit, bob);
   EXPECT_EQ(read_file(log_).find("a secret"), std::string::npos);
+}
+
+// The log's unmapped owner shows as that same id. Only a period's first commit looks at the rights unless a guest is known.
+TEST_F(PlantedInASandbox, OneWhoIsNobodyThereJoinsATeammatesLogAsAGuest) {
+  const auto service = holder(bob);
+  EXPECT_TRUE(Child([&] {
+                ASSERT_TRUE(try_enter(65534));
+                const Pager pager(path_, {});
+                EXPECT_NE(pager.log().region()->marks.has_guest.load(), 0U);
+                expect_to_read_but_not_commit(open());
+              }).succeeds());
+}
+
+TEST_F(PlantedInASandbox, AnArchiverMayHaveATeammatesLogKept) {
+  const auto service = holder(bob);
+  EXPECT_TRUE(Child([&] {
+                ASSERT_TRUE(try_enter());
+                Pager pager(path_, {});
+                replica::keep_log_of_lone(pager, 1 << 20);
+                replica::keep_log_of_lone(pager, 2 << 20);
+                const auto with_pages = [&] { replica::Recorder(pager).local([](auto& /*draft*/) {}, {}); };
+                EXPECT_THAT(with_pages, FailsWith(Errc::read_only, "user namespace"));
+              }).succeeds());
 }
 
 // An archive may need that log, and a copy from there would shut its owner out.

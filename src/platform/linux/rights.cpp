@@ -145,8 +145,8 @@ bool is_our_group(uint32_t gid) {
 
 // A container maps the overflow id too, as its user "nobody", so the number does not say which is meant. But the kernel
 // allows O_NOATIME only to a file's owner, or to root if that owner is mapped.
-bool owner_is_mapped(int file, const Rights& rights) {
-  if (rights.uid != overflow_id || maps_every_id("/proc/self/uid_map")) return true;
+bool owner_is_mapped(int file, uint32_t owner) {
+  if (owner != overflow_id || maps_every_id("/proc/self/uid_map")) return true;
   const int flags = fcntl(file, F_GETFL) & ~O_NOATIME;
   return fcntl(file, F_SETFL, flags | O_NOATIME) == 0 && fcntl(file, F_SETFL, flags) == 0;
 }
@@ -163,7 +163,7 @@ bool group_is_mapped(int file, const Rights& rights) {
 Rights certain_rights_of(int file) {
   Rights rights = least_rights_of(file);
   if (!group_is_mapped(file, rights)) rights.gid = no_id;
-  if (!owner_is_mapped(file, rights)) rights.uid = no_id;
+  if (!owner_is_mapped(file, rights.uid)) rights.uid = no_id;
   drop_unmapped(rights.list);
   return rights;
 }
@@ -384,11 +384,16 @@ bool File::is_private_like(const File& model) const {
   return rights_beyond(wanted, own) == 0 && !shuts_out(wanted, own.uid);
 }
 
+bool File::is_own_users() const {
+  const uint32_t owner = status().owner;
+  return owner == geteuid() && owner_is_mapped(checked_descriptor(), owner);
+}
+
 // An unmapped id may be anyone's. A server may show one owner and mode for all files, and go by other rules.
 bool File::may_be_open_to_unmapped(const File& model) const {
   const int file = checked_descriptor();
   const Rights wanted = least_rights_of(model.checked_descriptor()), own = rights_of(file);
-  const bool knows_owner = owner_is_mapped(file, own);
+  const bool knows_owner = owner_is_mapped(file, own.uid);
   if (knows_owner && own.uid == geteuid()) return false;
   const uint16_t granted = names_unmapped(own.list)     ? read_write
                            : group_is_mapped(file, own) ? 0
