@@ -1,6 +1,6 @@
 # Bugs of opens and rights that stay
 
-Models found these. Each was weighed again for 0.7.0 and 0.7.1, by reading. No cure below was built, unless its page says so.
+Models found these. Each was weighed again for 0.7.0 and 0.7.1, by reading. No cure below was built, unless its section says so.
 
 ## A reader can lock writers out
 
@@ -31,7 +31,7 @@ What is left is to refuse every commit after a `chmod` until someone restores a 
 | cure | why not |
 |---|---|
 | Move a live session to a new log | A flusher that was paused would wake, and confirm commits into the old file |
-| Refuse the owner's commits | Adding a reader would stop the service |
+| Refuse the owner's commits | Built for 0.7.1, in one line. The script then passes, but the `chmod` stops the service, and the reader is still shut out |
 | Hand the log out at the door | Readers would have to be let in at the door, where they could fill its queue. An onlooker would need a socket, and a member that runs |
 
 ## Nobody answers the door
@@ -40,6 +40,7 @@ What is left is to refuse every commit after a `chmod` until someone restores a 
 and [that lost commits](../real-memory.md). `/dev/shm` would serve other users on one host, but cannot be sealed, and leaks after a crash.
 
 The door is also why `shutil.copytree` reports an error for a crashed database's folder, after it has copied the rest (`everyday/copytree-fails-on-the-door`). A socket with no file does not reach another network namespace.
+A small program, outside the engine, tried a socket in a subfolder, a link to one elsewhere, and such a link once its socket had gone. `copytree` failed on each.
 
 ## A paused first opener of a closed file
 
@@ -48,3 +49,10 @@ The door is also why `shutil.copytree` reports an error for a crashed database's
 ## A filter that kills for a child
 
 `admitted/filter-that-kills-for-a-child-ends-a-restore`. A process cannot read its filter, and it may kill for `fchown` or for `clone`. A restore that makes neither call changes the file's owner or group under every filter, Docker's too.
+
+Both ways around the child were built for 0.7.1. Each passes the script, and was left out for a worse fault:
+
+| cure | what the real command then did |
+|---|---|
+| Make neither call | Under a filter that allows both, root's restore took the database from its owner, who could no longer `chmod` it |
+| Call `fchown` directly | Under a filter that kills for it, as systemd's `~@privileged` does, the restore ended with `SIGSYS` |

@@ -28,6 +28,10 @@ Linux's asynchronous I/O is one: send the description into a socket, have a poll
 and went at its death beside a raw child, five times of five. But that death took 33 to 102 ms in place of 0.2, at a load of 80 on 32 cores, since the kernel waits before it frees such a queue. Every program and command in a container's own layer would pay that
 at each exit, and the others would wait as much longer for a dead one's locks. So it was not put into the engine.
 
+For 0.7.1 it was put into a trial build of the engine, and the script passed. But each handle then keeps a descriptor in a socket's queue, and Linux limits those for each user.
+With 1,120 handles in 14 processes, and the usual limit of 1,024 files, that user could pass no descriptor at all (`ETOOMANYREFS`), which the door and other programs need. Without the cure it could.
+Wharf also calls no `io_setup` under a filter, which may kill for it, so Docker's overlays would not get the cure. It was left out.
+
 ### A raw child made during the move: narrowed
 
 **Found by** a tester, which is a model. Such a child keeps the second description, which the parent can no longer unlock. If the session had made no commit, the close removed the side files, and nobody could join or be first while the child lived.
@@ -40,6 +44,8 @@ so a store to a page of our own faults if there has been one, and the thread's c
 
 **Left.** In a crowd a handle borrows a description that has its locks already, so to notice the child is too late (`everyday/raw-child-made-during-an-open-looks-like-a-user`).
 Never to borrow was tried (commit 5aa3b04cf). Then 30 rounds of the script pass, but an open and a close beside only 250 handles take 2.0 ms of processor time in place of 1.2, and [that grows with the crowd](../crowds.md). It was taken out.
+It was built again for 0.7.1, and run once on an overloaded machine. Beside 2,000 handles an open took 111 ms of processor time in place of 8, and 200 newcomers needed 12.2 s in place of 1.2. None was refused.
+So only that cost is known to stand against it. It was not landed, since there was no time to take borrowing out of the simulator and to test faults in a crowd without it.
 
 **Tests.** `RawFork.*`. Two older tests used such a child to stand for a dying process's locks, and now keep those in the descriptor to do so.
 
