@@ -14,7 +14,8 @@ class FileChecks {
  public:
   FileChecks(const Region& region, const FileSet& files);
 
-  void before_ordering(bool has_rows);  // it makes no system call for a commit that has to queue for its flush
+  void before_ordering(
+      bool has_rows);  // it makes no system call for a commit that has to queue for its flush
   void in_flush(const std::optional<platform::FileStatus>& log) noexcept;
   void after_flush();
 
