@@ -452,7 +452,7 @@ void make_room_for_pages(const Region& region, const FileSet& files, std::span<c
   allocate_needed(region, files);
 }
 
-bool try_take_from_reserve(const Region& region, std::span<const PageId> created,
+bool try_take_from_reserve(const Region& region, const FileSet& files, std::span<const PageId> created,
                            const HasGroupOf& has_group_of) {
   const Grid grid = grid_of(region);
   RoomState& room = region->checkpoint.room;
@@ -462,6 +462,10 @@ bool try_take_from_reserve(const Region& region, std::span<const PageId> created
                                             groups_below(grid, limit) + room.images_dropped.load());
   const uint32_t full_images = room.full_images.load();
   const uint64_t needed = blocks_needed(grid, full_images, room.end.load(), after, limit, UINT64_MAX);
+  // A session that could not get its whole reserve has counted none of it.
+  if (doubtful_blocks(region).count != 0 ||
+      caught([&] { allocate_after_log(region, files, needed); }, Errc::no_space))
+    return false;
   if (needed > room.blocks_allocated.load() || doubtful_blocks(region).count != 0 ||
       !room.groups_covered.compare_exchange(before, std::max(before, after)))
     return false;

@@ -86,7 +86,7 @@ bool has_reserve(const Region& region);  // Errc::busy while a compaction shorte
 void make_room_for_pages(const Region& region, const FileSet& files, std::span<const PageId> created,
                          const HasGroupOf& has_group_of);
 // If that is refused to a commit on the way to an erase. It leaves room for a tight piece of one group.
-bool try_take_from_reserve(const Region& region, std::span<const PageId> created,
+bool try_take_from_reserve(const Region& region, const FileSet& files, std::span<const PageId> created,
                            const HasGroupOf& has_group_of);
 // Call before a piece takes blocks below `end`.
 void make_room_for_blocks(const Region& region, const FileSet& files, uint32_t end, bool tight);

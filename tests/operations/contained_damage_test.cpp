@@ -379,6 +379,42 @@ TEST_F(StuckLayer, GoesWhenItsTableIsErasedWhole) {
   EXPECT_EQ(rows_in(hit_), (Rows{{"only", "row"}}));
 }
 
+TEST_F(ContainedDamage, InMoreTablesThanThereArePlacesStopsNoOtherTable) {
+  constexpr uint32_t tables = tree::layer_sets_max + 2;
+  rows_ = numbered_rows(2500, 100);
+  create();
+  for (uint32_t name = 0; name < tables; ++name) put_rows(db(), key_of(name), rows_);
+  compact(db(), {.pace = full_speed});
+  Contents expected = contents_of(db().snapshot());
+  std::vector<PageId> leaves;
+  for (uint32_t name = 0; name < tables; ++name) {
+    const Table table = db().table(key_of(name));
+    const Rows& rows = expected[key_of(name)] = numbered_rows(2400, 100, name + 1);
+    leaves.push_back(pages_to(table, key_of(1200)).back());
+    stop_child_at("txn.published", [&] {
+      Database::open(path_, options_).update([&](Transaction& transaction) {
+        transaction.erase(table, Range{key_of(2400)});
+        put_all(transaction, table, rows);
+      });
+    }).reset();
+    flip(stored(leaves.back()).image_offset + 40);
+  }
+  put_rows(db(), "sound", expected["sound"] = numbered_rows(row_count, 100, 99));
+  db().checkpoint();
+  EXPECT_EQ(layer_sets(), tree::layer_sets_max - 2);
+
+  for (const PageId leaf : leaves) flip(stored(leaf).image_offset + 40);
+  instrumented::always_choose("backup.commits_no_cleanup");
+  backup(db(), dir_.file("backup"), {.pace = full_speed});
+  instrumented::always_choose(nullptr);
+  restore({dir_.file("backup")}, dir_.file("with layers"));
+  EXPECT_TRUE(contents_of(dir_.file("with layers"), options_) == expected);
+  db().checkpoint();
+  EXPECT_EQ(layer_sets(), 0);
+  EXPECT_TRUE(contents_of(db().snapshot()) == expected);
+  expect_sound(db());
+}
+
 TEST_F(ContainedDamage, InALayerIsBlamedOnItsTable) {
   create();
   Rows rows = numbered_rows(row_count, 100, 7);

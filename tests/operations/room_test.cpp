@@ -691,6 +691,48 @@ TEST_F(SmallDisk, WithNoFreePageTakesTheEraseOfALongRange) {
   });
 }
 
+// The file lacks the end of its reserve, as when the crashed session had lent that to the log.
+TEST_F(SmallDisk, WithPartOfItsReserveTakesTheEraseOfALongRangeAfterACrash) {
+  on_disk("size=12m", [&] {
+    crash_after(path_, options_, [&](Database& database) {
+      insert_until_full(database, 100);
+      fill_disk();
+      fill_last_pages(database);
+      database.checkpoint();
+      const Pager witness(path_, options_);
+      fs::resize_file(path_,
+                      (blocks_to_keep(witness.log().region(), {}) - 32) * options_.geometry.page_bytes);
+    });
+    Database database = open();
+    fill_disk();
+    database.update([](Transaction& txn) {
+      txn.erase(txn.create_table("t"), Range{key_of(0), key_of(9000)});
+    });
+  });
+}
+
+// The transaction has a row for each of the table's full leaves, so its merging takes far more pages than it frees.
+TEST_F(SmallDisk, WithNoRoomToMergeALargeTransactionTakesCheckpointsAndDrops) {
+  on_disk("size=32m", [&] {
+    constexpr uint64_t count = 40'000;
+    put_rows(open(), "large", numbered_rows(count, 100));
+    Database database = open();
+    stop_child_at("txn.published", [&] {
+      Rows rows;
+      for (uint64_t row = 0; row < count; row += 8) rows[key_of(row) + "+"] = patterned(100, row);
+      put_rows(open(), "large", rows);
+    }).reset();
+    fill_disk();
+    database.checkpoint();
+    EXPECT_EQ(contents_of(database.snapshot())["large"].size(), count + count / 8);
+    database.update([](Transaction& txn) {
+      txn.erase(txn.create_table("t"), Range{key_of(0), key_of(3000)});
+    });
+    drop(database, "large");
+    put_rows(database, "new", numbered_rows(1000, 100));
+  });
+}
+
 TEST_F(SmallDisk, ThatTheDatabaseItselfFillsTakesErases) {
   on_disk("size=80m", [&] {
     const std::string path = dir_.file("large"), value(100, 'v');

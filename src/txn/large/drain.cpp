@@ -194,6 +194,32 @@ void retire(PageEditor& pages, PublishedSets published, uint32_t index) {
   published.write(pages);
 }
 
+// One whose table has no layer in the set before.
+[[gnu::noinline]] std::optional<Entry> entry_to_hand_down(PageReader& pages, const LayerSet& set,
+                                                          const LayerSet& older) {
+  std::string buffer;
+  tree::Cursor directory(pages, set.directory.root);
+  for (directory.first(); directory.valid(); directory.next()) {
+    if (tree::find(pages, older.directory.root, directory.key()).value) continue;
+    return Entry{DirectoryKey::parse(pages, directory.key()),
+                 std::string(tree::read_value(pages, directory.value(), buffer))};
+  }
+  return std::nullopt;
+}
+
+// The layer's trees get that set's owner, by which a backup tells that they are published. They get new ids too, or
+// a cleanup that has listed them under their old owner could take them for garbage.
+void hand_down(PageEditor& pages, const Entry& entry, const LayerSet& older) {
+  LayerEntry layer = LayerEntry::parse(pages, entry.value);
+  for (Hidden* hidden : {&layer.rows, &layer.erased}) {
+    if (hidden->root == 0) continue;
+    tree::remove_hidden(pages, hidden->id);
+    hidden->id = tree::add_hidden(pages, hidden->root, older.owner).id;
+  }
+  tree::Writer(pages, older.directory.root)
+      .put(entry.key.bytes(), Bytes(bytes_of(layer).data(), sizeof layer));
+}
+
 }  // namespace
 
 struct Drain::Step {
@@ -201,6 +227,7 @@ struct Drain::Step {
   std::optional<Entry> entry;   // none if the set is to be retired
   bool replaces_table = false;  // it drops the table, or erases all of it
   bool replaces_base = false;   // it erases all of it, and not leaf by leaf
+  bool hands_down = false;      // it is stuck, and goes to the set before, to free a place
 };
 
 // Creating or dropping a table reads only the catalogue, so no such entry is ever passed.
@@ -237,6 +264,11 @@ std::optional<Drain::Step> Drain::next_step(PageReader& pages, const PublishedSe
     if (!has_entries || set.names_root != 0) return Step{sets_passed_};
     ++sets_passed_;
   }
+  if (edits == Edits::kept_private || sets_passed_ < layer_sets_max - 1) return std::nullopt;
+  for (uint32_t set = sets_passed_ - 1; set > 0; --set) {
+    if (std::optional<Entry> entry = entry_to_hand_down(pages, published.sets[set], published.sets[set - 1]))
+      return Step{.set = set, .entry = std::move(entry), .hands_down = true};
+  }
   return std::nullopt;
 }
 
@@ -254,13 +286,16 @@ void Drain::take_steps(Chunk& pages, Edits edits) {
     }
     if (entry.key.kind() == DirectoryKey::Kind::dropped) {
       tree::discard_tree(pages, tree::drop_table(pages, entry.key.table()).root);
+    } else if (step->hands_down) {
+      hand_down(pages, entry, published.sets[step->set - 1]);
     } else if (step->replaces_base) {
       return replace_base(pages, entry, edits == Edits::committed);
     } else if (!drain_layer(pages, entry, done == 0 ? Chunk::rows_max : 1)) {
       return;
     }
     tree::Writer(pages, published.sets[step->set].directory.root).erase(entry.key.bytes());
-    published.write(pages);  // the table's shape has changed
+    published.write(pages);        // the table's shape has changed
+    if (step->hands_down) return;  // or its next failure would undo this
   }
 }
 
@@ -292,13 +327,17 @@ bool Drain::chunk(Lane& lane, Chunker& chunker, const std::vector<uint64_t>* onl
       chunker.commit(lane, [&](Chunk& pages) {
         in_the_commit = false;
         take_steps(pages, Edits::committed);
+        // A step that cannot be passed needs few pages, and erases queue behind it.
+        if (blame_.layer == 0 && lane.committer().was_refused_room()) lane.committer().let_use_reserve();
         in_the_commit = true;
       });
       reached("txn.drained_chunk");
     };
-    const std::optional<Error> error = caught(work, Errc::corrupt, Errc::io, Errc::limit_exceeded);
+    const std::optional<Error> error =
+        caught(work, Errc::corrupt, Errc::io, Errc::limit_exceeded, Errc::no_space);
     if (!error) return found;
-    const bool is_the_logs = in_the_commit && error->code() != Errc::limit_exceeded;
+    const bool lacks_pages = error->code() == Errc::no_space && lane.committer().was_refused_room();
+    const bool is_the_logs = in_the_commit && error->code() != Errc::limit_exceeded && !lacks_pages;
     if (blame_.layer == 0 || is_the_logs) throw Error(*error);
     reached("txn.layer_failed");
     if (blame_.can_replace_base) {

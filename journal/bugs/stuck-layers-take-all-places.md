@@ -1,0 +1,14 @@
+# Six damaged tables took all places for large transactions
+
+**Found by** reading. A tester, which is a model, wrote `storage/six-stuck-tables-stop-large-commits`. No sound table took a large transaction, and none could be created or dropped.
+
+**Cause.** The root page has six places for layer sets, and each stuck layer kept its own.
+
+**Fix.** Once five sets hold only stuck layers, the drain moves a layer to the set before, if that has none for its table. The result is what one transaction on both tables would have left, so earlier releases read it rightly.
+
+**What would have lost rows.** A backup takes a tree for published only if its owner is some set's. And a cleanup that has listed a tree under a dead owner frees it, unless it finds it in a dead owner's set.
+So the moved trees get both the earlier set's owner and new ids.
+
+**Cost.** None while fewer than five sets are stuck.
+
+**Test.** `ContainedDamage.InMoreTablesThanThereArePlacesStopsNoOtherTable`. In a trial build that joined from two sets on, 2,568 simulated runs built that step 268 times, and broke no promise.
