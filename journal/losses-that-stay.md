@@ -63,3 +63,8 @@ So the kernel's fault is still there, and both rows stay. They have no script, s
 
 On the real LMDB no code of Wharf's runs. Whatever the file holds, LMDB's open either fails, and such a program deletes the file, or succeeds, and the program reads and overwrites it as LMDB's.
 Format 3's header saves the programs that delete only after `MDB_INVALID`. [Six other layouts were tried](bugs/drop-ins-own-files.md), and each that stopped LMDB broke copying or its own tests.
+
+## A live file's copy that read the header last
+
+Such a copy has the live header and root, and may lack any one block that a piece wrote behind the copier. Once it is back, a check of the contents that skips that block passes.
+So a sure check reads, at every flush, all that the session's pieces have written, and a sample only lowers the rate. The file's times do not help, since the session's own writes change them. Nothing was built.

@@ -14,15 +14,11 @@ A header that cannot be *read* is no such copy. But it holds the tally, which is
 `admitted/unreadable-index-sheet-stops-checkpoints`. Any page below that sheet may have a version there, and readers apply the tray after the line. So a newer version cannot go in the line, where it would lie under an older one once the disk came right.
 Nor can it go in the tray, since that rewrites the sheet. To mark the sheet lost turns a passing error into the loss of up to 64 GB. A second tree of trays would do, and is a change of format.
 
-## Six tables with stuck layers
-
-`storage/six-stuck-tables-stop-large-commits`, which first showed it. The root page has six places for layer sets, and a stuck set holds confirmed rows that have no other place. A seventh is a change of format, and only moves the number.
-To join stuck sets into one would fit the format, and is left to try. It takes six separate faults, each between a large commit and its merging.
-
 ## A sparse copy on a wholly full disk
 
 `admitted/sparse-copy-on-a-full-disk-takes-no-erase`. An atomic erase must write somewhere that nothing uses. Such a copy has given up its reserve and its spare, and one that was compacted has no other unused block. So no fix is possible in general.
 A reserve that was filled with other bytes than zeros would survive the copy, but every growth of every file would then be written twice.
+A trial that filled a closed file's end in that way passed the script. It is not in the engine: a closer puts the spare back while a newcomer may be running, which is safe only because a late allocation changes no byte. Nor would it help a copy that exists.
 
 ## Paused processes on a full disk
 
@@ -35,4 +31,5 @@ A reserve that was filled with other bytes than zeros would survive the copy, bu
 ## A deferred commit that waits while a file grows
 
 `on-call/deferred-commit-waits-for-disk`. Any process may flush a commit once it is ordered. So the room for its checkpoint must be synced first, or a power cut could leave a confirmed commit with none, and [with no journal could take the main file](bugs/power-cut-without-journal-wipes-main-file.md).
-Growing further ahead only moves the wait. To have the flusher make that sync is left to try.
+Growing further ahead only moves the wait. A trial left out that sync altogether, which is the most that moving it to the flusher could gain. The script's loop was still held for 503 ms:
+its thread also syncs [the zeros that the log is filled with](zeroed-log.md), which must be durable before a record is ordered there. A cure must move both.

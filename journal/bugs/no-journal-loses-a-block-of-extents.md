@@ -35,6 +35,9 @@ The image of the 37th cut was not kept, and its exact error did not come again. 
 **Nothing points to 3b222687,** which moved the log's block from the open to the first commit. That block is still synced before the main file is marked as needing the log. And the trial, which came before that commit, met the same abort once.
 The rates were not compared, since at one cut in 400 that would take thousands.
 
+**Syncing each unlinked file has no target here.** The log gets that already, which leaves the note. Another 125 cuts of 0.7.0 lost nothing, and `e2fsck`'s reports were kept. In two, the directory's block failed its checksum.
+In one, a stale inode claimed blocks of live files, and at 4 MB it was no note.
+
 **No cure was built.** Both faults are in blocks that the file system shares between files, and any program that makes a file in that folder rewrites them.
 
 | considered | why not |

@@ -22,11 +22,13 @@ A recovery does the same for both copies of the log, whether or not a sync fails
 The kernel then tells Wharf nothing, as `record/copy-whose-failed-sync-was-ignored-takes-commits` showed.
 
 **Fix.** A main file that is known to be stored has a label: an extended attribute that is made of its inode, its time of birth and its last session's tag. A first opener that finds another label
-compares the first 64 MiB with the disk, and stores what differs. It drops the rest from the cache, so no commit rests on bytes that the disk lacks. To compare all would hold up other openers for minutes.
+compares the first 64 MiB with the disk. If they differ, it stores all that the disk lacks. Always to compare all would hold up other openers for minutes.
 A stamp in the header was rejected, since reading a copy would then change its bytes.
 
-**Cost.** Three calls in each first open, and two in a session's first commit. After a copy, a restore or a session of an earlier release, the first open reads up to 64 MiB, and the rest of the file starts cold.
+**Cost.** Three calls in each first open, and two in a session's first commit. After a copy, a restore or a session of an earlier release, the first open reads up to 64 MiB.
 
-**What is left.** A file system with no extended attributes, and a copy that is put over its own original with a label that still fits: by `cp -a`, or with no session's commit between.
+**What failed.** At first it dropped the rest from the cache, so that no commit could rest on unstored bytes. A tester, which is a model, found that every upgrade paid for that, with 0.73 s for 2 GB and a cold cache.
+
+**What is left.** A file system with no extended attributes. A failure that spares a copy's first 64 MiB. And a copy that is written over a file whose label still fits, as by `cp -a` over its original, or by a second `cp` over a copy that was only read.
 
 **Test.** `UnstoredCopy.IsStoredThoughAnotherProgramHeardOfTheFailure`.

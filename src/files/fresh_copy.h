@@ -9,7 +9,7 @@
 
 namespace wharf {
 
-// For a first opener that has synced the file. Afterwards, whatever can be read of a copy is on the disk.
+// For a first opener that has synced the file. It stores a copy whose start differs from the disk's.
 void settle_fresh_copy(const platform::File& main, HistoryTag tag);
 void label_as_stored(const platform::File& main, HistoryTag tag);
 
