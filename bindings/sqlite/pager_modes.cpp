@@ -27,6 +27,10 @@ constexpr uintptr_t pager_bytes_max = 4096;
 
 thread_local bool is_trying = false;
 
+bool was_built_with(const char* option) {
+  return sqlite3_compileoption_used != nullptr && sqlite3_compileoption_used(option) != 0;
+}
+
 // Where sqlite3_database_file_object finds it: before the four zeros that precede the name.
 PagerFlags* pager_of(const char* path) {
   void* pager = nullptr;
@@ -50,9 +54,7 @@ const sqlite3_vfs& vfs_of_trial() {
 // Tries each flag on a database in memory. Every pager lies at the same distance before its file.
 bool flags_work(uintptr_t distance) {
   // The assertions of a debugging build know that a sealed file is not temporary.
-  if (distance > pager_bytes_max ||
-      (sqlite3_compileoption_used != nullptr && sqlite3_compileoption_used("DEBUG") != 0))
-    return false;
+  if (distance > pager_bytes_max || was_built_with("DEBUG")) return false;
   sqlite3* opened = nullptr;
   const int code =
       sqlite3_open_v2(":memory:", &opened, SQLITE_OPEN_READWRITE | SQLITE_OPEN_PRIVATECACHE | SQLITE_OPEN_URI,
@@ -86,6 +88,9 @@ bool is_trying_flags() {
   return is_trying;
 }
 
+PagerModes::PagerModes(const char* path)
+    : path_(path), starts_exclusive_(was_built_with("DEFAULT_LOCKING_MODE=1")) {}
+
 bool PagerModes::try_watch() {
   static std::atomic<bool> have_worked = false;
   if (is_trying) return true;  // the program's automatic extensions may attach a file to the trial
@@ -109,11 +114,16 @@ void PagerModes::note_connection() {
 }
 
 void PagerModes::note_lock(sqlite3* connection) {
-  if (sqlite3_db_filename(connection, nullptr) == path_ || main_file_of(connection) != nullptr || try_watch())
+  if (!starts_exclusive_ &&
+      (sqlite3_db_filename(connection, nullptr) == path_ || main_file_of(connection) != nullptr))
     return;
-  throw Error(Errc::invalid_argument,
-              std::string(path_) +
-                  ": with this build of SQLite, it can be attached only to a main database that is on Wharf");
+  if (try_watch()) return;
+  throw Error(
+      Errc::invalid_argument,
+      std::string(path_) +
+          (starts_exclusive_
+               ? ": build SQLite without SQLITE_DEFAULT_LOCKING_MODE=1"
+               : ": with this build of SQLite, it can be attached only to a main database that is on Wharf"));
 }
 
 void PagerModes::apply() {

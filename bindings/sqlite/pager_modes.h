@@ -5,7 +5,8 @@
 //
 // SQLite has no call that sets them back, and a pragma is not safe inside a VFS: it may read the schemas, end the
 // transaction or let go of a shared cache's mutex. So this writes to the flags of SQLite's pager, once a trial has shown
-// where they are. It leaves alone a file that has one connection, whose main database is on Wharf.
+// where they are. It leaves alone a file that has one connection, whose main database is on Wharf, unless SQLite was built to
+// start in the exclusive mode.
 #pragma once
 
 #include <atomic>
@@ -21,7 +22,7 @@ bool is_trying_flags();  // on this thread, which opens a connection for that
 
 class PagerModes {
  public:
-  explicit PagerModes(const char* path) : path_(path) {}  // as xOpen got it
+  explicit PagerModes(const char* path);  // as xOpen got it
 
   void note_connection();  // a second means a shared cache
   void note_lock(sqlite3* connection);
@@ -38,6 +39,7 @@ class PagerModes {
   void apply();
 
   const char* path_;
+  bool starts_exclusive_;
   std::mutex mutex_;  // SQLite names a new connection without the shared cache's mutex
   PagerFlags* flags_ = nullptr;
   std::atomic<bool> has_connection_ = false;

@@ -6,7 +6,7 @@ Testers, which are models, found these in 0.7.0. With a main database that is no
 
 **Fix.** Those guards are gone, and attached files have their cache again. `PagerModes` sets the flags in SQLite's pager itself, and calls nothing on the program's connection. While a file is being read it is marked as temporary, for which SQLite ignores the locking mode. That starts only once SQLite has checked its cache.
 
-**Cost.** It rests on the first 24 bytes of a private structure. Each process first tries them on a database in memory. If that fails, or SQLite was built with `SQLITE_DEBUG`, such an attachment is refused. A file with one connection whose main database is on Wharf is never touched.
+**Cost.** It rests on the first 24 bytes of a private structure. Each process first tries them on a database in memory. If that fails, or SQLite was built with `SQLITE_DEBUG`, such an attachment is refused. A file with one connection whose main database is on Wharf is not touched, unless [that build starts in the exclusive mode](sqlite-programs-own-set-up.md).
 
 **Rejected.** To hear the pragma in the main file's place, a database in memory would need a file, which SQLite takes it never to have. An authorizer would replace the program's. To refuse every such attachment would stop working programs.
 

@@ -1,12 +1,21 @@
 // Databases on Wharf beside SQLite's own files, and beside programs that lack the extension.
+#include <dlfcn.h>
 #include <sys/stat.h>
 
 #include <bit>
+#include <cstring>
 #include <fstream>
 #include <future>
 
 #include "bindings/sqlite_fixture.h"
 #include "wharf/wharf.h"
+
+static std::string_view pretended_option;
+
+int sqlite3_compileoption_used(const char* zOptName) {
+  const auto real = reinterpret_cast<int (*)(const char*)>(dlsym(RTLD_NEXT, "sqlite3_compileoption_used"));
+  return zOptName == pretended_option ? 1 : real(zOptName);
+}
 
 namespace wharf::test {
 namespace {
@@ -145,6 +154,20 @@ TEST_F(Neighbours, ExclusiveLockingKeepsNoTurnAfterARollbackDuringAQuery) {
   sqlite3_finalize(query);
   connect(0).run("update t set n = n + 2");
   EXPECT_EQ(sql.number("select sum(n) from t"), 2000);
+}
+
+// Such a build sets the first flag of the pager as it opens a connection.
+TEST_F(Neighbours, ABuildWhoseLockingIsExclusiveByDefaultGivesNoOldRows) {
+  pretended_option = "DEFAULT_LOCKING_MODE=1";
+  SqlConnection sql(dir_.file());
+  char* pager = nullptr;
+  std::memcpy(static_cast<void*>(&pager), sqlite3_db_filename(sql.get(), "main") - 4 - sizeof pager,
+              sizeof pager);
+  pager[sizeof(sqlite3_vfs*)] = 1;
+  EXPECT_EQ(sql.number("select sum(n) from t"), 0);
+  connect(0).run("update t set n = 1");
+  EXPECT_EQ(sql.number("select sum(n) from t"), 1000);
+  pretended_option = {};
 }
 
 TEST_F(Neighbours, ExclusiveLockingMissesASharedCache) {
