@@ -25,8 +25,12 @@ struct Target {
   LogPosition horizon;
   std::optional<Origin> origin{};  // if it came from a restore
   CommitNumber last_commit = 0;
+  std::optional<LogPosition> last_commit_at{};  // if the file is closed, and on its own
 
-  bool is_standby() const { return origin && !ever_used; }
+  // Its own commits lie far past the backup that it came from.
+  bool is_standby() const {
+    return origin && (!ever_used || (last_commit_at && *last_commit_at <= LogPosition{origin->position}));
+  }
   bool descends_from(uint64_t id) const { return database_id == id || (origin && origin->database_id == id); }
   bool is_standby_of(const BackupHeader& backup) const {
     return is_standby() && descends_from(backup.database_id);
@@ -44,6 +48,8 @@ std::optional<Target> read_target(const File& file) {
       const uint64_t id = header->identity.database_id;
       target = {id, header->in_use.number != 0, header->closed.horizon, read_origin(file, id),
                 header->closed.history_end.commit};
+      if (!header->needs_log() && (header->closed.features & node_feature) == 0)
+        target->last_commit_at = header->closed.history_end.position;
     }
   };
   caught(read, Errc::corrupt, Errc::incompatible, Errc::io);

@@ -196,6 +196,24 @@ TEST_F(BackupOrder, ASpareTakesIncrementsAfterACheckpoint) {
   EXPECT_EQ(day_in("spare"), "tuesday");
 }
 
+TEST_F(BackupOrder, ASpareEndsOnlyWithACommit) {
+  set_day("db", "monday");
+  const uint64_t since = back_up("db", "monday").next_since;
+  set_day("db", "tuesday");
+  back_up("db", "tuesday", {.since = since});
+  for (const std::string name : {"spare", "written"}) {
+    restore({file("monday")}, file(name));
+    if (name == "written") set_day(name, "holiday");
+    Database database = open(name);
+    compact(database);
+  }
+  restore({file("tuesday")}, file("spare"));
+  EXPECT_EQ(day_in("spare"), "tuesday");
+  EXPECT_THROW(restore({file("tuesday")}, file("written")), Error);
+  EXPECT_THROW(restore({file("monday"), file("tuesday")}, file("written")), Error);
+  EXPECT_EQ(day_in("written"), "holiday");
+}
+
 TEST_F(BackupOrder, ABackupAllowsDamageAfterAnotherDamagedTableWasDropped) {
   for (const std::string table : {"dropped", "kept"}) {
     Rows rows = numbered_rows(200, 50);
