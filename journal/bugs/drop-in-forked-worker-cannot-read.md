@@ -12,8 +12,9 @@
 The child also opens the database again, so it needs the file's name, and the right to write it while its parent has it open: `drop-in/inherited-reader-needs-the-files-name`. A lock of its own needs a description
 of its own, and the engine refuses newcomers to a deleted file.
 
-No fix for that was built. The child cannot go on with its parent's snapshot: that rests on the parent's slot, which the parent may give up at any time, and checkpoints then reuse the blocks under the child.
-To join through `/proc/self/fd` it would have to skip the checks that all three files still have their names, which keep a newcomer out of a session that has ended. It would not help a child that has given up its rights either.
+The child cannot go on with its parent's snapshot: that rests on the parent's slot, which the parent may give up at any time, and checkpoints then reuse the blocks under the child.
+If the whole folder is gone, as a temporary one is, the child now finds both files among its parent's descriptors in `/proc`, and joins for reading. Its check of names still fails, so it confirms no commit. `DropInFork.AnInheritedReaderOutlivesItsFolder` shows that.
+It stays refused if the folder remains, where it might touch a new database's side files, or if it has given up its rights.
 Both put answers at risk, where the bug gives an error.
 
 ## Two more, from the same round's fixes

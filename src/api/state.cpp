@@ -19,10 +19,17 @@ struct Ending {
   platform::Atomic<uint32_t> is_over{};
 };
 
-std::unique_ptr<txn::Engine> open_in_child(const Location& home, const Options& options) {
+std::unique_ptr<txn::Engine> open_in_child(Location home, Options options, uint32_t parent) {
   try {
     return std::make_unique<txn::Engine>(home, options);
   } catch (const Error& error) {
+    if (error.code() == Errc::not_found) {
+      if (const auto deleted = platform::find_deleted_database(home.path, home.only.value().first, parent)) {
+        home.path = *deleted;
+        options.read_only = true;
+        return std::make_unique<txn::Engine>(home, options);
+      }
+    }
     throw Error(error.code(),
                 concat(error.what(), " (a forked child must open the database again for itself)"));
   }
@@ -194,7 +201,7 @@ const EnginePtr& Database::State::engine() {
   platform::expect_faults();
   Attached* current = attached_.load();
   if (!current->engine->inherited()) return current->shares.own();
-  auto fresh = std::make_unique<Attached>(open_in_child(home_, reopen_options_));
+  auto fresh = std::make_unique<Attached>(open_in_child(home_, reopen_options_, current->process));
   fresh->forked_from = current;
   return (attached_.compare_exchange(current, fresh.get()) ? fresh.release() : attached_.load())
       ->shares.own();

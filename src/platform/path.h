@@ -13,6 +13,7 @@
 namespace wharf::platform {
 
 class Description;
+struct FileIdentity;
 struct HiddenFiles;
 
 // One that comes from resolve_path holds its directory open, so it stays in that directory whatever becomes
@@ -45,6 +46,7 @@ class Path {
   friend Path resolve_path(const Path& path);
   friend Path keep_across_forks(const Path& path);
   friend std::optional<Path> hide_new_database(const Path& path, bool with_door);
+  friend std::optional<Path> find_deleted_database(const Path& path, FileIdentity main, uint32_t process);
 
   std::string text_;
   std::shared_ptr<Description> directory_;
@@ -61,6 +63,8 @@ Path keep_across_forks(const Path& path);
 // `path`, which must be empty, and returns a path that leads to files with no name, in this process and its forked
 // children. Nullopt, with the directory left as it was, if such files cannot be made or opened again.
 std::optional<Path> hide_new_database(const Path& path, bool with_door);
+// A path that leads to a database's main file and log, if they were deleted with their directory, and that process has them open.
+std::optional<Path> find_deleted_database(const Path& path, FileIdentity main, uint32_t process);
 // `path` and `suffix`, with part of the name replaced by a hash if it would be too long.
 Path sibling_path(const Path& path, const std::string& suffix);
 

@@ -65,6 +65,19 @@ TEST_F(DropInFork, AnInheritedReaderNeverSeesALaterCommit) {
   mdb_txn_abort(reader);
 }
 
+TEST_F(DropInFork, AnInheritedReaderOutlivesItsFolder) {
+  store("a", "old");
+  MDB_txn* reader = begin(MDB_RDONLY);
+  std::filesystem::remove_all(folder.path());
+  EXPECT_TRUE(Child([&] {
+                EXPECT_EQ(get(reader, "a"), "old");
+                EXPECT_TRUE(Child([&] { EXPECT_EQ(get(reader, "a"), "old"); }).succeeds());
+                MDB_txn* writer = nullptr;
+                EXPECT_NE(mdb_txn_begin(env, nullptr, 0, &writer), 0);
+              }).succeeds());
+  mdb_txn_abort(reader);
+}
+
 TEST_F(DropInFork, AnInheritedWriterStaysTheParents) {
   MDB_txn* writer = begin();
   put(writer, "b", "b");

@@ -38,4 +38,32 @@ std::optional<Path> hide_new_database(const Path& path, bool with_door) {
   return found;
 }
 
+std::optional<Path> find_deleted_database(const Path& path, FileIdentity main, uint32_t process) {
+  namespace fs = std::filesystem;
+  const std::optional<FileStatus> directory = status_of(At(path).directory);
+  if (!directory || directory->links != 0) return std::nullopt;  // a new database could have side files there
+  const auto hidden = std::make_shared<HiddenFiles>();
+  hidden->were_deleted = true;
+  if (!hidden->proc.open([] { return open("/proc", O_PATH | O_DIRECTORY | O_CLOEXEC); })) return std::nullopt;
+  const std::string log = concat(path.name(), "-commits");
+  std::error_code error;
+  for (fs::directory_iterator entry(concat("/proc/", process, "/fd"), error);
+       entry != fs::directory_iterator(); entry.increment(error)) {
+    const fs::path& link = entry->path();
+    const std::optional<FileStatus> status = status_of(AT_FDCWD, link.c_str(), Links::follow);
+    if (!status || status->links != 0) continue;
+    const bool is_main = status->identity == main;
+    if (!is_main && fs::read_symlink(link, error).filename() != log + " (deleted)") continue;
+    Description& file =
+        hidden->files.try_emplace(is_main ? std::string(path.name()) : log, Description::InChild::open)
+            .first->second;
+    if (!file.is_open()) file.open([&] { return open(link.c_str(), O_PATH | O_CLOEXEC); });
+    if (file.identity() != status->identity) return std::nullopt;
+  }
+  if (hidden->files.size() != 2) return std::nullopt;
+  Path found = path;
+  found.hidden_ = hidden;
+  return found;
+}
+
 }  // namespace wharf::platform

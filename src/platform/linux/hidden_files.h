@@ -15,6 +15,7 @@ struct HiddenFiles {
   Description proc{Description::InChild::open};  // a chroot may leave no other way there
   // In place of a door with a name: newcomers send to the first, and members answer the second. Null without sockets.
   std::array<Socket, 2> door;
+  bool were_deleted = false;  // and not hidden on purpose, so they must take no commit
   std::map<std::string, Description, std::less<>> files;
 };
 

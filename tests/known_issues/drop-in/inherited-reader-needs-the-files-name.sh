@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
-# A data loader begins a read transaction. Its folder is then deleted, as a temporary one is, and it forks a worker. Nothing is committed.
+# A data loader begins a read transaction. Its data file is then deleted from its folder, and it forks a worker. Nothing is committed.
 # The drop-in's documents say that reads go on after a deletion, and that an inherited reader works if no commit or checkpoint came between.
-# Right: as on LMDB, the worker gets its row. CONTROL=1 leaves the folder.
+# Right: as on LMDB, the worker gets its row. CONTROL=1 leaves the file.
 source "$(dirname "$0")/../lib.sh"
 source "$support/lmdb/compare.bash"
 compile <<'C'
@@ -10,7 +10,7 @@ int main(int count, char** words) {
   store(env, "MSKU1", "cleared");
   MDB_txn* txn = begin(env, MDB_RDONLY);
   const MDB_dbi db = open_db(txn, NULL, 0);
-  if (strcmp(words[1], "1") != 0 && system("rm -r db") != 0) return 1;
+  if (strcmp(words[1], "1") != 0 && system("rm db/data.mdb") != 0) return 1;
   show(txn, db, "MSKU1");
   if (fork() == 0) show(txn, db, "MSKU1");
   wait(NULL);
