@@ -91,7 +91,8 @@ void BackupChain::append(BackupReader& reader, Meter& meter, const Output& outpu
   for (auto& [number, run] : checksums_) run.were_in_use = std::exchange(run.in_use, 0);
   page_limit_ = first_user_page + 1;
   std::optional<Descent> from_top;
-  if (reader.header().since != 0 && !is_sparse) from_top.emplace(top(), top_commit()).begin(reader.header());
+  if (reader.header().since != 0 && !is_sparse && !was_made_for(reader.header(), top(), top_commit().number))
+    from_top.emplace(top(), top_commit()).begin(reader.header());
   if (from_standby_) from_standby_->begin(reader.header());
   while (reader.next_frame()) {
     const BackupFrame& frame = reader.frame();

@@ -122,19 +122,30 @@ TEST_F(BackupOrder, AnIncrementOnAnotherHostsBackupFromBeforeTheClusterHasEveryC
   EXPECT_EQ(day_in("restored"), "new");
 }
 
-TEST_F(BackupOrder, AnIncrementFollowsTheLastBackupBeforeATimeInACluster) {
+TEST_F(BackupOrder, AHostsIncrementOfEveryPageReplacesASpareOnlyIfItHasItsCommits) {
   set_day("a", "lone");
-  const BackupInfo full = back_up("a", "full");
   {
     const Database a = open("a");
-    replica::Replica relay(pager_of(a));
-    relay.begin_epoch(1, replica::Confirming::alone);
-    relay.leave();
+    replica::Replica(pager_of(a)).begin_epoch(1, replica::Confirming::alone);
   }
-  set_day("a", "new");
-  back_up("a", "increment", {.since = full.next_since});
-  restore({file("full"), file("increment")}, file("restored"));
-  EXPECT_EQ(day_in("restored"), "new");
+  fs::copy_file(file("a"), file("b"));
+  set_day("a", "paid");
+  const BackupInfo full = back_up("a", "full");
+  restore({file("full")}, file("spare"));
+  for (int session = 0; session < 3; ++session) {
+    back_up("b", "behind", {.since = full.next_since});
+    EXPECT_THAT([&] { restore({file("behind")}, file("spare")); },
+                FailsWith(Errc::invalid_argument, "lacks"));
+    set_day("b", "unpaid");
+  }
+  EXPECT_EQ(day_in("spare"), "paid");
+  restore({file("full"), file("behind")}, file("restored"));
+  EXPECT_EQ(day_in("restored"), "unpaid");
+
+  set_day("a", "shipped");
+  back_up("a", "ahead", {.since = full.next_since});
+  restore({file("ahead")}, file("spare"));
+  EXPECT_EQ(day_in("spare"), "shipped");
 }
 
 TEST_F(BackupOrder, ABackupOfAnUndoneHistoryFollowsNoLaterOne) {
