@@ -1,13 +1,12 @@
-# An increment was refused after a time in a cluster
+# Open: an increment is refused after a time in a cluster
 
 **Found by** a tester, which is a model, on the programs of release 0.7.0.
 
-**How it showed.** After a backup, `cluster init` and `cluster leave`, an increment was refused as another database's.
+**How it shows.** After a backup, `cluster init` and `cluster leave`, an increment is refused as another database's.
 
-**Cause.** A cluster's first commit lists the epoch before it with no positions, so no backup could be placed in that epoch.
+**Cause.** A cluster's first commit lists the epoch before it with no positions, so no backup can be placed in that epoch.
 
-**Fix.** If a history has such an epoch, a base that it cannot place asks for every page, as it does where epochs were forgotten.
+**Tried and undone.** In a history with such an epoch, any base that could not be placed asked for every page. Another tester showed that an older copy of that database was then no longer refused,
+and [its increment took a spare back](increment-of-every-page-took-a-spare-back.md). What is left to try is to keep that epoch's positions.
 
-**Test.** `BackupOrder.AnIncrementFollowsTheLastBackupBeforeATimeInACluster`.
-
-**Cost.** An older copy of such a database also stores every page, where it was refused.
+**Script.** `tests/known_issues/run operator/increment-is-refused-after-leaving-a-cluster`.

@@ -14,6 +14,9 @@ right() { echo "$*"; exit 0; }
 wrong() { echo "$*"; exit 1; }
 cannot() { echo "not tried: $*"; exit 77; }
 
+# must ARGUMENT...: runs the command, for a step of the set-up.
+must() { "$wharf" "$@" >said 2>&1 || cannot "$(<said)"; }
+
 # needs COMMAND DEBIAN-PACKAGE
 needs() { command -v "$1" >/dev/null || cannot "install $2"; }
 

@@ -2,7 +2,6 @@
 # A restored spare gives an archive a base, which commits nothing. Then it is given its source's next increment.
 # Right: it takes that, as it does until something is committed to it. CONTROL=1 only checks it.
 source "$(dirname "$0")/../lib.sh"
-must() { "$wharf" "$@" >said 2>&1 || cannot "$(<said)"; }
 must put db t k one
 must backup db full
 must put db t k two
