@@ -133,14 +133,21 @@ std::optional<Stored> read_record(Snapshot& snapshot, const Layout& layout, std:
   return Stored{std::move(key), std::move(values)};
 }
 
-Stored follow_entry(Snapshot& snapshot, const Layout& layout, const Index& index, Row entry) {
+std::optional<Stored> try_follow_entry(Snapshot& snapshot, const Layout& layout, const Index& index,
+                                       Row entry) {
   Bytes key = entry.value;
   if (key.empty()) {
     key = entry.key;
     for (size_t count = index.columns.size(); count > 0; --count) take_value(key);
   }
   std::optional<Stored> record = read_record(snapshot, layout, std::string(key));
-  if (!record || entry_of(index, &*record).key != entry.key) {
+  if (record && entry_of(index, &*record).key != entry.key) return std::nullopt;
+  return record;
+}
+
+Stored follow_entry(Snapshot& snapshot, const Layout& layout, const Index& index, Row entry) {
+  std::optional<Stored> record = try_follow_entry(snapshot, layout, index, entry);
+  if (!record) {
     fail(layout,
          "the index on " + column_list(layout, index.columns) +
              " does not match the records; drop it and define it again",

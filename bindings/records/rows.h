@@ -23,7 +23,9 @@ std::string key_of(const Values& values, const std::vector<size_t>& columns);
 Values decode_record(const Schema& schema, Bytes key, Bytes row);
 std::optional<Stored> read_record(Snapshot& snapshot, const Layout& layout,
                                   std::string key);  // expired or not
-// The record that an index's entry leads to.
+// The record that an index's entry leads to, if they match.
+std::optional<Stored> try_follow_entry(Snapshot& snapshot, const Layout& layout, const Index& index,
+                                       Row entry);
 Stored follow_entry(Snapshot& snapshot, const Layout& layout, const Index& index, Row entry);
 
 // Puts `now` in the place of `old`. Either may be null, and their keys may differ. An expired record that is in the

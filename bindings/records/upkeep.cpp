@@ -13,10 +13,32 @@ constexpr size_t batch_records_max = 256;
 constexpr size_t batch_bytes_max = 4 << 20;
 constexpr Bytes past_every_record = "\xFF";
 
+// Erases a batch of the entries that match no record. If more may remain, it notes the next after `past_every_record`.
+bool try_finish_weeding(Transaction& transaction, const Layout& layout, size_t index,
+                        const std::string& from) {
+  const Table table = layout.index_tables[index];
+  size_t entries = 0;
+  for (const Row entry : transaction.scan(table, {from})) {
+    if (++entries > batch_records_max) {
+      transaction.put(table, progress_key, std::string(past_every_record).append(entry.key));
+      return false;
+    }
+    if (entry.key != progress_key && !try_follow_entry(transaction, layout, layout.indexes[index], entry))
+      transaction.erase(table, std::string(entry.key));
+  }
+  return true;
+}
+
+// A salvaged index is not emptied, since release 0.7.0 goes on using it.
 void build_some(Transaction& transaction, const Layout& layout, size_t index) {
   const Table table = layout.index_tables[index];
-  const std::optional<std::string> next = transaction.get(table, progress_key);
-  if (next == "") transaction.erase(table, Range{});
+  std::optional<std::string> next = transaction.get(table, progress_key);
+  if (!layout.salvaged.contains(index)) {
+    if (next == "") transaction.erase(table, Range{});
+  } else if (next && (next->empty() || next->starts_with(past_every_record))) {
+    if (!try_finish_weeding(transaction, layout, index, next->erase(0, past_every_record.size()))) return;
+    next.reset();
+  }
   Cursor cursor = transaction.scan(layout.rows, {next.value_or("")});
   size_t records = 0, bytes = 0;
   for (const auto [key, row] : cursor) {

@@ -43,6 +43,13 @@ class DumpedRecords(unittest.TestCase):
             part = "\n".join(line for line in lines if line != lacking)
             self.assertIn("a part of the records", self.run_command("load", "new", given=part, status=2))
 
+    def test_an_index_that_a_salvage_doubts_is_loaded(self) -> None:
+        index = self.old.table("records/ships/index-2")
+        self.old.update(lambda txn: txn.put(index, b"", b""))
+        self.run_command("load", "new", given=self.run_command("dump", "old"))
+        ships = wharf.Records(self.new, "ships", SHIPS)
+        self.assertEqual(len(list(ships.find(self.new.snapshot(), {"port": "Kiel"}))), 1)
+
     def test_a_load_changes_no_definition(self) -> None:
         wharf.Records(self.new, "ships", SHIPS + ", flag text")
         said = self.run_command("load", "new", given=self.run_command("dump", "old"), status=2)

@@ -410,6 +410,20 @@ TEST_F(RecordTables, AnIndexThatASalvageDoubtsIsBuiltAgain) {
     std::vector<Values> all = find(saved);
     EXPECT_THAT([&] { find(saved, {.where = {{"name", all[0][1]}}}); }, testing::Throws<Error>());
     EXPECT_THAT([&] { insert(saved, {{"name", all[0][1]}}); }, FailsWith(Errc::corrupt, "unique(name)"));
+    // Release 0.7.0 goes on using the index, so a build that stops halfway must leave its sound entries.
+    const size_t sound = std::min(stored().size(), 1 + 2 * all.size());
+    const Table rows = db.snapshot().find_table("records/t").value();
+    std::string obstacle;
+    db.update([&](Transaction& transaction) {
+      size_t passed = 0;
+      for (const Row row : transaction.scan(rows)) {
+        if (++passed == 300) obstacle = std::string(row.key) + "?";
+      }
+      transaction.put(rows, obstacle, "");
+    });
+    EXPECT_THROW(define(definition), Error);
+    db.update([&](Transaction& transaction) { transaction.erase(rows, obstacle); });
+    EXPECT_GE(stored().size(), sound);
     all = find(define("flag integer"));
     EXPECT_THAT([&] { define(definition + ", unique(note)"); }, FailsWith(Errc::constraint, "not added"));
     EXPECT_THAT([&] { insert(saved, {{"name", all[0][1]}}); }, FailsWith(Errc::corrupt, "unique(name)"));

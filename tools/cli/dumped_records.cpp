@@ -4,7 +4,7 @@
 
 #include "formats/bytes.h"
 #include "formats/dump.h"
-#include "records/catalogue.h"
+#include "records/rows.h"
 
 namespace wharf::cli {
 namespace {
@@ -58,7 +58,10 @@ void LoadedRecords::admit(Snapshot& before, const std::string& table) {
 }
 
 void LoadedRecords::note_row(const std::string& table, Bytes key, Bytes value) {
-  if (table.starts_with(catalogue_name)) ++tables_.at(table).rows;
+  if (!table.starts_with(catalogue_name)) return;
+  Loaded& loaded = tables_.at(table);
+  ++loaded.rows;
+  if (key == records::progress_key) loaded.is_unfinished = true;
   if (table == catalogue_name) new_definitions_.emplace(key, value);
 }
 
@@ -80,7 +83,8 @@ void LoadedRecords::check_definition(const Schema& schema) const {
   };
   const uint64_t count = rows_of(records::rows_table_name(schema));
   for (const Index& index : schema.indexes) {
-    if (rows_of(records::index_table_name(schema, index)) != count && index.ready)
+    const std::string table = records::index_table_name(schema, index);
+    if (rows_of(table) != count && index.ready && !tables_.at(table).is_unfinished)
       reject_incomplete(schema.name, "some of their rows or index entries");
   }
   const auto old = old_definitions_.find(schema.name);

@@ -34,6 +34,7 @@ class LoadedRecords {
   struct Loaded {
     bool had_rows;
     uint64_t rows = 0;
+    bool is_unfinished = false;  // an index that is yet to be built, as after a salvage
   };
   void check_definition(const records::Schema& schema) const;
 
