@@ -62,6 +62,8 @@ A lock on the whole data file meets Wharf's own, and any other descriptor breaks
 A library that defines `fcntl`, and ends such a lock below Wharf's bytes, was built and linked in beside the drop-in. The script's program then passed. It still hung with `lockf`, which calls the C library's own `fcntl`,
 and as a plug-in, the way that Postfix and Python load LMDB. That is too little for taking over every `fcntl` of every program.
 
+A read-only descriptor was built too. The script's program then gets `EBADF` at once. But so does one that locks a single byte, which works today, so it was not kept.
+
 ### `lmdb-features/other-user-blocks-writer`
 
 A reader that cannot write cannot make its snapshots known, so it keeps writers out. To let go between transactions is to open the database for each. A program that did so on the drop-in took 15 ms a transaction, on a busy machine.
