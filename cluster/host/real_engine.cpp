@@ -44,6 +44,7 @@ void RealEngine::open() {
   replica_.emplace(pager(), options_.is_spare,
                    [this] { replica::CopyReceiver(directory_, &pager(), {}).discard(); });
   if (options_.is_spare) return;
+  if (has_outlived_quorum()) remove_outer_marks(location.path, &pager().files().main());
   if (replica_->has_quorum() || read_quorum_file(location.path, &pager().files().main()))
     join_quorum(database_id_);
   if (receiver().is_whole() && replica_->is_copying()) install_copy();
@@ -67,6 +68,26 @@ void RealEngine::join_quorum(const std::string& database_id) {
 
 bool RealEngine::mark_machine() const {
   return write_outer_marks(pager().files().main(), pager().log().region().header().database_id, has_quorum_);
+}
+
+void RealEngine::mark_epoch() {
+  const Pager::LanePtr lane = pager().lane();
+  lane->pin(Start::durable);
+  write_epoch_marks(pager().files().main(), lane->point().epoch);
+}
+
+bool RealEngine::has_outlived_quorum() const {
+  const platform::File& main = pager().files().main();
+  if (replica_.value().has_quorum() || !has_history() || platform::size_of(quorum_file_path(main.path())))
+    return false;
+  const std::optional<uint64_t> tag = read_epoch_mark(main);
+  const auto find = [&](const History& history) {
+    const bool has_it = history.search([&](const Epoch& epoch) { return epoch.tag == tag; }).has_value();
+    return Finding{has_it ? Fate::confirmed : Fate::absent};
+  };
+  Fate fate = Fate::unknown;  // if it is damaged, which the quorum may mend
+  if (tag) caught([&] { fate = pager().ask_history(find).fate; }, Errc::corrupt);
+  return fate == Fate::confirmed;
 }
 
 void RealEngine::start_ringing(std::function<void()> ring, CopyServer::Log log) {

@@ -42,6 +42,7 @@ class RealEngine final : public Engine {
   // From now on nothing at this name answers by itself, even if older files are put there. Throws Error or Refused.
   void join_quorum(const std::string& database_id);
   bool mark_machine() const;  // as write_outer_marks
+  void mark_epoch();          // that of the confirmed commit, as write_epoch_marks
 
   bool has_quorum() const { return has_quorum_; }
   bool has_database() const { return replica_.has_value(); }
@@ -96,6 +97,7 @@ class RealEngine final : public Engine {
   // With half of a copy it counts as empty.
   bool has_history() const { return replica_ && !replica_->is_copying(); }
   void open();
+  bool has_outlived_quorum() const;
   void begin_own_epoch();
   void note_features();
   void keep_log();

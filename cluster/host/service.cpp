@@ -161,6 +161,7 @@ void Service::enrol_if_due(Time now) {
     check_no_peer_has_a_quorum(options_for_database(options_.relay, enrolment_->database));
   }
   enrol(home_, *enrolment_, options_.duty, engine_.last());
+  remove_epoch_marks(home_.database().string(), nullptr);  // they may be an earlier quorum's
   relay_.use_etcd(enrolment_->etcd, settings_for(options_.silence, true));
   last_trouble_.clear();
 }
@@ -227,6 +228,15 @@ void Service::tend_marks(Time now) {
         "/var/lib/wharf");
 }
 
+void Service::mark_epoch_once() {
+  const Record* record = relay_.record();
+  if (has_marked_epoch_ || record == nullptr || record->opener.empty() ||
+      !record->members.contains(options_.relay.name) || engine_.confirmed().epoch != record->opened.epoch)
+    return;
+  has_marked_epoch_ = true;
+  engine_.mark_epoch();
+}
+
 void Service::run() {
   options_.relay.log("'" + options_.relay.name + "' listens on " + options_.relay.listen);
   put_up_with([&] { enrol_if_due(steady_now()); });
@@ -250,6 +260,7 @@ void Service::run() {
     put_up_with([&] { enrol_if_due(now); });
     put_up_with([&] { yield_to_a_later_primary(); });
     put_up_with([&] { tend_epochs(); });
+    put_up_with([&] { mark_epoch_once(); });
     put_up_with([&] { spare_.tend(relay_, now); });
     // Otherwise the two would keep ending each other's sessions.
     if (const auto other =

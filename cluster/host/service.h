@@ -41,6 +41,7 @@ class Service {
   void tend_epochs();
   void tend_rights();
   bool unmark_if_removed();
+  void mark_epoch_once();
   void tend_marks(Time now);
   std::string answer(const std::string& request, bool is_trusted);
   HostReport report();
@@ -66,6 +67,7 @@ class Service {
   Time rival_met_at_{};
   Time rival_seen_at_{};
   Time mark_at_{};
+  bool has_marked_epoch_ = false;
   std::string last_trouble_;
   Time trouble_at_{};
 };

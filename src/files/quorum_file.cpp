@@ -14,6 +14,7 @@ namespace {
 
 constexpr const char* of_quorum = "quorum";
 constexpr const char* of_any_host = "host";
+constexpr const char* of_epoch = "epoch";
 constexpr const char* last_resort = "/var/tmp/";  // where a mark also holds its database's path
 
 // The places for a mark outside the database's folder. The first goes by the folder's own name, so that it holds however the
@@ -64,6 +65,23 @@ void remove_durably(const Path& path) {
   const std::optional<File> file = File::open_found(path, Access::read);
   if (!platform::remove_if_permitted(path)) fail(Errc::read_only, path, "cannot be removed");
   if (file) file->sync_directory(path);
+}
+
+bool write_marks(const File& main, const char* kind, uint64_t id) {
+  const auto write = [&](const Path& place) {
+    return !caught([&] { write_id(place, place + "-new", main.path(), &main, id); }, Errc::read_only,
+                   Errc::not_found, Errc::no_space, Errc::io);
+  };
+  const std::vector<Path> places = outer_places(main.path(), kind);
+  if (places.empty()) return false;
+  write(places.front());
+  return std::any_of(places.begin() + 1, places.end(), write);
+}
+
+void remove_marks(const Path& main, const File* file, const char* kind) {
+  for (const Path& place : outer_places(main, kind)) {
+    if (read_id(place, main, file)) remove_durably(place);
+  }
 }
 
 bool is_claimed_by_relay(const Path& main) {
@@ -158,22 +176,32 @@ void write_quorum_file(const Path& main, const File* file, uint64_t database_id)
 }
 
 bool write_outer_marks(const File& main, uint64_t database_id, bool by_quorum) {
-  const auto write = [&](const Path& place) {
-    return !caught([&] { write_id(place, place + "-new", main.path(), &main, database_id); }, Errc::read_only,
-                   Errc::not_found, Errc::no_space, Errc::io);
-  };
-  const std::vector<Path> places = outer_places(main.path(), by_quorum ? of_quorum : of_any_host);
-  if (places.empty()) return false;
-  write(places.front());
-  return std::any_of(places.begin() + 1, places.end(), write);
+  return write_marks(main, by_quorum ? of_quorum : of_any_host, database_id);
 }
 
+// The epoch marks go last, so that they still prove the others stale after a crash.
 void remove_outer_marks(const Path& main, const File* file) {
-  for (const char* kind : {of_quorum, of_any_host}) {
-    for (const Path& place : outer_places(main, kind)) {
-      if (read_id(place, main, file)) remove_durably(place);
-    }
+  for (const char* kind : {of_quorum, of_any_host, of_epoch}) remove_marks(main, file, kind);
+}
+
+void write_epoch_marks(const File& main, uint64_t tag) {
+  write_marks(main, of_epoch, tag);
+}
+
+std::optional<uint64_t> read_epoch_mark(const File& main) {
+  std::optional<uint64_t> tag;
+  const std::vector<Path> marks = outer_places(main.path()), epochs = outer_places(main.path(), of_epoch);
+  for (size_t place = 0; place < marks.size(); ++place) {
+    if (!read_id(marks[place], main.path(), &main)) continue;
+    const std::optional<uint64_t> beside = read_id(epochs[place], main.path(), &main);
+    if (beside.value_or(unreadable_id) == unreadable_id || (tag && tag != beside)) return std::nullopt;
+    tag = beside;
   }
+  return tag;
+}
+
+void remove_epoch_marks(const Path& main, const File* file) {
+  remove_marks(main, file, of_epoch);
 }
 
 void remove_quorum_file(const File& main) {

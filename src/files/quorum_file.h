@@ -3,6 +3,9 @@
 //
 // It has copies outside the database's folder, for when all of that is emptied or put back. These are the *outer marks*. A host
 // of lagging standbys has such marks too, which only keep a new database from being made at its name.
+//
+// A host that was down when its quorum ended still has them. So a member also notes one of the quorum's epochs there, in its
+// *epoch marks*. Files that have that epoch and are in no quorum come from after its end.
 #pragma once
 
 #include "platform/file.h"
@@ -28,7 +31,12 @@ void write_quorum_file(const platform::Path& main, const platform::File* file, u
 void remove_quorum_file(const platform::File& main);
 // Says whether it could put one in a directory of the machine's.
 bool write_outer_marks(const platform::File& main, uint64_t database_id, bool by_quorum);
-void remove_outer_marks(const platform::Path& main, const platform::File* file);
+void remove_outer_marks(const platform::Path& main, const platform::File* file);  // with the epoch marks
+
+void write_epoch_marks(const platform::File& main, uint64_t tag);
+// None unless each of the quorum's outer marks has the same beside it, since one place may have been put back.
+std::optional<uint64_t> read_epoch_mark(const platform::File& main);
+void remove_epoch_marks(const platform::Path& main, const platform::File* file);
 
 // `what` completes "NAME is the place of a quorum's member, and".
 [[noreturn]] void fail_in_quorums_place(Errc code, const platform::Path& main, std::string_view what);

@@ -184,6 +184,47 @@ TEST_F(OneHistory, ARemovedHostCannotLeaveInThePlaceOfALaterQuorumsFounder) {
   a_.expect_command({"leave"}, 0, "in no cluster");
 }
 
+TEST_F(OneHistory, OldMarksGiveWayOnlyToFilesFromAfterTheirQuorum) {
+  a_.expect_command({"init", "--lagging", "--key-out", key_}, 0, "");
+  const Words lagging = a_.relay_options;
+  const auto form_quorum_and_leave = [&] {
+    a_.relay_options.insert(a_.relay_options.end(), {"--etcd", etcd_.value().options().endpoints.front()});
+    for (Site* host : {&a_, &b_, &c_}) host->start();
+    for (Site* host : {&c_, &b_, &a_}) host->await_status(0, "voters    a, b, c");
+    await("the epoch marks", [&] {
+      return read_epoch_mark(platform::File::open(c_.path(), platform::Access::read).value()).has_value();
+    });
+    c_.stop();
+    for (const char* name : {"c", "b"}) a_.expect_command({"remove", name}, 0, "has left");
+    for (Site* host : {&a_, &b_}) host->stop();
+    a_.expect_command({"leave"}, 0, "in no cluster");
+    a_.relay_options = lagging;
+  };
+  const auto copy_to_c = [&] {
+    for (Site* host : {&b_, &c_}) {
+      fs::remove_all(folder_of(*host));
+      fs::create_directory(folder_of(*host));
+    }
+    for (Site* host : {&a_, &c_}) host->start();
+    await("a copy", [&] { return has_database_at(c_.path()); });
+    await("the relay to open it", [&] {
+      return c_.command({"status", "--json"}).output.find("\"running\"") != Name::npos;
+    });
+    for (Site* host : {&a_, &c_}) host->stop();
+  };
+  etcd_.emplace();
+  form_quorum_and_leave();
+  a_.expect_command({"init", "--lagging"}, 0, "");
+  copy_to_c();
+  ASSERT_FALSE(glance_at(c_.path()).by_quorum);
+
+  take_image();
+  form_quorum_and_leave();
+  put_back_image();
+  copy_to_c();
+  EXPECT_TRUE(glance_at(c_.path()).by_quorum);
+}
+
 TEST_F(OneHistory, TheLastMemberCannotLeaveWithAnOldDisk) {
   init_quorum();
   a_.start();
