@@ -5,11 +5,6 @@
 #include "shared/confirmed.h"
 
 namespace wharf {
-namespace {
-
-constexpr platform::Nanos stall_time = platform::second;  // after which no more commits are put in doubt
-
-}  // namespace
 
 // An undo ends before *confirmed* passes it, so that is read first.
 void await_quorum(const Region& region, LogPosition position, CommitNumber own, const Deadline& deadline) {
@@ -27,7 +22,7 @@ void await_quorum(const Region& region, LogPosition position, CommitNumber own, 
     if (deadline.passed() && confirmed(region).position < position) give_up_on_quorum(region);
     const platform::Nanos now = platform::now();
     if (std::exchange(seen, reached_to) != reached_to) seen_at = now;
-    if (now - seen_at >= stall_time) region->node.stalled_at.raise(seen + 1);
+    if (now - seen_at >= quorum_stall_time) region->node.stalled_at.raise(seen + 1);
     await_confirmed_past(region, position - 1, deadline.nap(Deadline::poll_interval), own);
   }
 }

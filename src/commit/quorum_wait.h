@@ -6,6 +6,9 @@
 
 namespace wharf {
 
+constexpr platform::Nanos quorum_stall_time =
+    platform::second;  // after which no more commits are put in doubt
+
 // An Errc::outcome_unknown for a position that was undone. The commit may yet come back from another node, so only the
 // history can say what became of it.
 struct TakenBack : Error {

@@ -1,6 +1,7 @@
 #include "commit/write_gate.h"
 
 #include "base/hooks.h"
+#include "commit/quorum_wait.h"
 #include "shared/confirmed.h"
 
 namespace wharf {
@@ -38,7 +39,13 @@ void WriteGate::await_open(Tenure began_in, const Deadline& deadline) const {
 
 bool WriteGate::is_tail_too_long() const {
   if (!has_tail(region_)) return false;
-  const LogPosition released = node_.released.load();
+  const CommitNumber durable = region_->flush.durable.point().commit;
+  const LogPoint answered = node_.released.point();
+  const LogPosition released = answered.position;
+  // Nobody need be waiting for deferred commits.
+  if (durable > answered.commit &&
+      unanswered_.unchanged_for(number_of(released), platform::now()) >= quorum_stall_time)
+    node_.stalled_at.raise(released + 1);
   const uint64_t cap = uint64_t{region_.header().segments_cap} * region_.header().segment_bytes;
   return node_.stalled_at.load() > released || log_.distance(released, region_->log.indexed.load()) >
                                                    std::min(tail_bytes_max, cap / tail_share_max);

@@ -7,6 +7,7 @@
 
 #include "log/log.h"
 #include "shared/deadline.h"
+#include "shared/sighting.h"
 
 namespace wharf {
 
@@ -43,6 +44,7 @@ class WriteGate {
   const Log& log_;
   const Region& region_;
   NodeState& node_;
+  mutable Sighting unanswered_;  // of *released*, while a durable commit follows that
 };
 
 [[noreturn]] void fail_not_primary(std::string_view path);

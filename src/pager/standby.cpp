@@ -47,6 +47,14 @@ void await_members_files(const Pager& pager, bool is_relay) {
        "; ask for a local read, or use a handle that may write the files");
 }
 
+// The host's relay has gone on to the new file.
+void check_is_not_replaced(const FileSet& files) {
+  if (files.main().has_its_name() || !platform::size_of(files.path())) return;
+  fail(Errc::incompatible, files.path(),
+       "is no longer the file that this handle opened, and no relay answers for that one; close the handle, "
+       "and open the database again");
+}
+
 bool is_plainly_confirmed(const Pager& pager, LogPosition position) {
   return position <= pager.confirmed() && was_rewritten(pager.log().region(), position) == Rewritten::no;
 }
@@ -82,6 +90,7 @@ void await_latest(const Pager& pager, const Deadline& deadline) {
   for (const Bell bell(node.readers_bell);;) {
     const uint32_t signal = bell.signal();
     if (node.released_ticket.load() >= ticket || !awaits_relay(region)) return;
+    if (deadline.interrupted() || deadline.passed()) check_is_not_replaced(pager.files());
     deadline.check_interrupted(region.path(), "the cluster to answer");
     if (deadline.passed()) {
       fail<TimedOut>(
@@ -198,7 +207,9 @@ void await_deferred(Pager& pager, const Deadline& deadline) {
   if (pager.outcomes().deferrals().has_untold_loss()) fail_lost_deferrals(pager);
   if (is_plainly_confirmed(pager, pager.outcomes().last_deferred())) return;
   const auto find = [&] { return pager.find(pager.outcomes().last_ticket()); };
-  if (await_settled(pager, find, deadline).fate == Fate::pending) fail_unconfirmed(pager.path());
+  if (await_settled(pager, find, deadline).fate != Fate::pending) return;
+  if (deadline.interrupted()) fail_unconfirmed(pager.path());
+  give_up_on_quorum(pager.log().region());
 }
 
 // A machine that is restored with its memory can give one point to two commits, so to find it there proves nothing.

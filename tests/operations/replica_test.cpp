@@ -3,7 +3,9 @@
 
 #include <sys/mount.h>
 
+#include <fstream>
 #include <future>
+#include <thread>
 
 #include "history/backup_tokens.h"
 #include "operations/fixture.h"
@@ -444,6 +446,44 @@ TEST_F(Nodes, AWriterWaitsForTheQuorumAndNeverFallsBack) {
   EXPECT_THAT(flood, FailsWith(Errc::busy, "majority"));
   EXPECT_THAT([&] { impatient.close(); }, FailsWith(Errc::outcome_unknown, "deferred"));
   a().confirm_all();
+}
+
+TEST_F(Nodes, DeferredCommitsStopWithoutAMajorityThoughNobodyWaitsForThem) {
+  start_quorum();
+  Database impatient = Database::open(a_path_, node_options(20ms));
+  const auto trickle = [&] {
+    for (int row = 0; row < 30; ++row) {
+      put_deferred(impatient, "key", std::to_string(row));
+      ASSERT_TRUE(eventually([&] { return a().relay.durable() == a().relay.last().number; }));
+      std::this_thread::sleep_for(100ms);
+    }
+  };
+  EXPECT_THAT(trickle, FailsWith(Errc::busy, "majority"));
+  a().confirm_all();
+  put_deferred(a().db, "key", "after");
+  a().confirm_all();
+}
+
+TEST_F(Nodes, ACloseThatGivesUpOnTheMajorityStopsFurtherCommits) {
+  start_quorum();
+  Database first = Database::open(a_path_, node_options(20ms));
+  put_deferred(first, "first", "1");
+  ASSERT_TRUE(eventually([&] { return a().relay.durable() == a().relay.last().number; }));
+  EXPECT_THAT([&] { first.close(); }, FailsWith(Errc::outcome_unknown, "deferred"));
+  Database second = Database::open(a_path_, node_options(20ms));
+  EXPECT_THAT([&] { put_deferred(second, "second", "1"); }, FailsWith(Errc::busy, "majority"));
+  a().confirm_all();
+}
+
+TEST_F(Nodes, AReaderIsToldIfAnotherFileHasTakenItsHostsPlace) {
+  start_quorum();
+  Database old = Database::open(a_path_, node_options(20ms));
+  std::filesystem::rename(a_path_, std::string(a_path_) + "-moved");
+  const auto read = [&] { (void)old.snapshot(Freshness::latest()); };
+  EXPECT_THAT(read, FailsWith(Errc::busy, "relay"));
+  std::ofstream(a_path_) << "a new copy";
+  EXPECT_THAT(read, FailsWith(Errc::incompatible, "open the database again"));
+  std::filesystem::rename(std::string(a_path_) + "-moved", a_path_);
 }
 
 TEST_F(Nodes, AWaitForTheQuorumIsNotBlamedOnTheDisk) {
