@@ -33,12 +33,13 @@ void set_map(MDB_env& env, Snapshot& snapshot, size_t bytes) {
   env.map_awaits_counts = !are_all_counted(snapshot);
 }
 
+// It waits for a cluster without limit, since some programs delete their data after any failed open.
 void open(MDB_env& env, const char* path, unsigned flags, mode_t mode) {
   if ((flags & MDB_FIXEDMAP) != 0) refuse(MDB_INCOMPATIBLE, "Wharf does not support MDB_FIXEDMAP");
   if ((flags & ~opening_flags) != 0) refuse(EINVAL, "a flag is unknown");
   Database database = env.files.emplace(path, flags, mode).open_database();
   // Only if need be, since opening must not wait for a writer.
-  if ((flags & MDB_RDONLY) == 0 && !is_prepared(timely_snapshot(database))) {
+  if ((flags & MDB_RDONLY) == 0 && !is_prepared(database.snapshot())) {
     try {
       env.is_unused = prepare(database.begin_exclusive(), env.map_bytes);
     } catch (const Error& error) {
@@ -46,7 +47,7 @@ void open(MDB_env& env, const char* path, unsigned flags, mode_t mode) {
       env.awaits_preparing = true;
     }
   }
-  Snapshot snapshot = timely_snapshot(database);
+  Snapshot snapshot = database.snapshot();
   env.handles = std::vector<Handle>(size_t{env.named_max} + unnamed_dbi + 1);
   env.handles[unnamed_dbi].open = true;
 

@@ -8,7 +8,6 @@ namespace wharf::cluster {
 namespace {
 
 constexpr Time ask_gap = std::chrono::milliseconds(250);
-constexpr std::chrono::milliseconds hasty_absence_wait{100};
 constexpr const char* seeker_file_name = "seeks-quorum";
 
 }  // namespace
@@ -48,8 +47,6 @@ bool Founding::tend(Time now) {
     asked.log = [](const std::string& /*line*/) {};
     for (const auto& [name, address] : home_.standbys()) asked.join.push_back(address);
     if (!is_candidate()) asked.join.clear();
-    // Writers wait meanwhile, and the other hosts would tell of a quorum that etcd's members have hidden.
-    if (ask_at_ == Time()) asked.etcd.absence_wait = hasty_absence_wait;
     answers_ = std::async(std::launch::async, ask, std::move(asked), engine_.last().epoch);
   }
   if (answers_.wait_for(Time()) != std::future_status::ready) return false;

@@ -262,8 +262,7 @@ std::optional<EtcdAnswer> Etcd::conclude(Survey& survey) {
         ++alike[{reply.cluster, reply.answer.stored->revision}] >= majority_of(survey.routes.size());
   }
   const bool is_absent = is_absent_from_most(survey);
-  const Clock::duration wait = alike.empty() && sizes.size() == 1 ? options_.absence_wait : straggler_wait;
-  if (!alike.empty() || is_absent) survey.ends_at = std::min(survey.ends_at, Clock::now() + wait);
+  if (!alike.empty() || is_absent) survey.ends_at = std::min(survey.ends_at, Clock::now() + straggler_wait);
   if (!most_agree && replies.size() < survey.routes.size() && Clock::now() < survey.ends_at)
     return std::nullopt;
 

@@ -20,8 +20,6 @@ struct EtcdOptions {
   std::string certificate_file;
   std::string key_file;
   std::chrono::milliseconds timeout{8000};  // etcd allows itself 7 s
-  // How long the other members are awaited, once most have said as one cluster that there is no record.
-  std::chrono::milliseconds absence_wait{1000};
 };
 
 class Etcd {

@@ -4,11 +4,11 @@ Testers, which are models, found these on the real programs.
 
 | how it showed | cause | fix | test |
 |---|---|---|---|
-| With a silent member of etcd, giving lagging standbys a quorum paused commits for 2 s | Each proof that a key is absent waited a second for that member. One was for the record, and one for the list of removed hosts | The first question of a founding waits 0.1 s, if most members answer as one cluster. The list is read only for a host that the record lacks | `ASilentMemberNeedNotHoldUp…` has the first. The tester's script, which times the whole, gives 0.5 to 0.7 s |
+| With a silent member of etcd, giving lagging standbys a quorum paused commits for 2 s | Each proof that a key is absent waited a second for that member. One was for the record, and one for the list of removed hosts | The list is read only for a host that the record lacks. The other second stays | None. The script of the known issue times the whole |
 | `cluster run` restarted its program in that pause, and stopped it on an only voter | It took a primary that holds its writers for a replaced one | It keeps a program that runs. It still starts one only when commits are taken, since a host that waits to found a quorum may have been replaced | `AProgramRunsOnWhile…` |
 | A relay that started during `promote` ended with "already has a relay" | The command holds the relay's lock | The relay waits up to 30 s for a holder that has no socket for commands | `ARelayThatStartsWaits…` |
 
-**Cost.** If most of etcd's URLs lead to one rebuilt cluster, a founding heeds a record in another for 0.1 s, not 1 s. It still needs every host that it knows to say that it is in no quorum.
+**Tried and undone.** A founding waited only 0.1 s once most members had answered as one cluster. The pause was then 0.5 to 0.7 s in 15 of 16 runs, and once 1.7 s. But that wait guards against a second quorum, if those members were rebuilt.
 
 **Not chosen.** To ask etcd before the writers are held would hide the wait, but a replaced primary would confirm commits for a second longer.
 

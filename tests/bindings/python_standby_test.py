@@ -163,8 +163,14 @@ class StandbyTest(DatabaseTest):
 
     @unittest.skipUnless(os.environ["WHARF_DROP_IN"], "the drop-in was not built")
     def test_the_drop_in_gives_up_on_a_host_that_is_cut_off(self) -> None:
-        set_role(self.path, "cut-off")
-        self.assertEqual(code_of_drop_ins_open(self.path), errno.EBUSY)
+        lmdb = ctypes.CDLL(os.environ["WHARF_DROP_IN"])
+        path = self.folder / "drop-in"
+        env, txn, no_subdir, read_only = ctypes.c_void_p(), ctypes.c_void_p(), 0x4000, 0x20000
+        lmdb.mdb_env_create(ctypes.byref(env))
+        self.addCleanup(lmdb.mdb_env_close, env)
+        self.assertEqual(lmdb.mdb_env_open(env, bytes(path), no_subdir, 0o600), 0)
+        set_role(path, "cut-off")
+        self.assertEqual(lmdb.mdb_txn_begin(env, None, read_only, ctypes.byref(txn)), errno.EBUSY)
 
 
 if __name__ == "__main__":

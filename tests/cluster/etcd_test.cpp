@@ -66,18 +66,6 @@ TEST(Etcd, AChangeIsStoredOnlyOverTheRecordThatItWasMadeFrom) {
   EXPECT_EQ(theirs.read().record.members.size(), 3U);
 }
 
-TEST(Etcd, ASilentMemberNeedNotHoldUpTheProofThatThereIsNoRecord) {
-  const EtcdServer server;
-  const EtcdServer silent;
-  silent.signal(SIGSTOP);
-  const std::string url = server.options().endpoints.front();
-  Etcd etcd({.endpoints = {url, url, silent.options().endpoints.front()}, .absence_wait = {}}, "yard");
-  await("an answer in under a second", [&] {
-    const auto late = std::chrono::steady_clock::now() + std::chrono::seconds(1);
-    return !etcd.find() && std::chrono::steady_clock::now() < late;
-  });
-}
-
 TEST(Etcd, ADeadEndpointIsPassedOverAndASilentOneTimesOut) {
   const EtcdServer server;
   Etcd(server.options(), "yard").create(founded());

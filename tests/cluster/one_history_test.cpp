@@ -448,7 +448,13 @@ TEST_F(OneHistory, AProgramIsStoppedOnAPrimaryWhoseRelayHasDied) {
 }
 
 TEST_F(OneHistory, AProgramIsStoppedOnAPrimaryWhoseRelayStaysPaused) {
-  expect_program_to_stop_after([&] { a_.signal_relay(SIGSTOP); });
+  std::chrono::steady_clock::time_point replaced_at;
+  expect_program_to_stop_after([&] {
+    a_.signal_relay(SIGSTOP);
+    await("another primary", [&] { return !error_of_a_write(b_) || !error_of_a_write(c_); });
+    replaced_at = std::chrono::steady_clock::now();
+  });
+  EXPECT_LT(std::chrono::steady_clock::now() - replaced_at, 10s);
 }
 
 TEST_F(OneHistory, ASwitchToADeadPrimaryFails) {
