@@ -1,5 +1,6 @@
 #include "lmdb/temporary.h"
 
+#include "lmdb/cluster_wait.h"
 #include "lmdb/engine_options.h"
 #include "lmdb/prepare.h"
 
@@ -36,7 +37,7 @@ void move_if_temporary(MDB_env& env) {
   if (!env.is_unused) return;
   const std::lock_guard lock(env.handles_mutex);
   if (!env.is_unused) return;
-  Snapshot snapshot = env.opened().snapshot();
+  Snapshot snapshot = timely_snapshot(env.opened());
   if (!is_as_new(snapshot)) {
     env.is_unused = false;
   } else if (is_temporary(env)) {
