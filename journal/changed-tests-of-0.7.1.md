@@ -14,3 +14,43 @@ Commit 17a42695 made SQLite give the right answer where it had given an error. T
 | `ExclusiveLockingThatIsSetDuringATransactionGivesNoOldFirstPage` | A failing query came before the other's commit, and freed the lock. That query is gone, and the writer has no timeout | Stricter |
 
 No workload was changed, and no case was left out.
+
+## Other tests
+
+A reviewer judged these, and the scripts below, by reading. It ran none of them.
+
+| test | change | verdict |
+|---|---|---|
+| `BackupWithNoCommit.IsNotTakenForTheStartOfAChainThatIsOlder` | It kills a large transaction, and not a drop | As strict. It needs a backup that asks for every page, which a killed drop no longer gives. It still asserts that, and restores the chain |
+| `WriteBack.AChildForkedWhileTheThreadRuns…` (cde45757) | A checkpoint on another thread supplies the write-back, and the parent creates the child's table | As strict. The fork still comes while a thread is held, and the assertions are the same. The child no longer creates a table, but still commits a load |
+| The recorder of syncs in `folder_test.cpp` | It counts removed inodes apart | As strict. The lists of synced folders are still exact |
+| The S3 tests' proxy | It reads an answer up to its stated length | As strict. Its faults, seeds and limits are the same |
+| `FullXfs.TakesErasesFromAClosedDatabase` | It also runs with a hole at the file's end | Stricter |
+| `SegmentsTest.ACommitOnAFullDiskWaitsForNoSweep…` | It passes the refusal that the call now takes | As strict |
+| `room_test.cpp`, `pager_of` and `AProgramIsStoppedOnAPrimaryWhoseRelayHasDied` | Repeated code became functions | As strict. Every count and assertion is the same |
+| `Copies.APlainOneWithMoreCommits…`, which 0.7.0 lacks | A damaged lineage must give status 3, and not 2 | As strict. The guide gives 3 for damage |
+| `PlantedInASandbox.ARecoveryKeepsSuchALog`, which 0.7.0 lacks | It replaces a test that demanded the opposite | The first was wrong, since to leave that log cost an archive its commits |
+| `scripts/test` | The linters run earlier | As strict. A fault that they find still fails it |
+
+## Scripts of known issues that were deleted
+
+| script | its successor | verdict |
+|---|---|---|
+| `plain-copy-with-more-commits-passes-for-the-latest` | `Copies.APlainOneWithMoreCommits…` | Fixed, and stricter |
+| `base-into-a-moved-folder-succeeds` | `Archive.InAFolderThatIsMovedAwayABaseFails` | Fixed. The test does not depend on chance, as the script did |
+| `power-cut-without-a-journal-loses-a-new-bases-parts` | `Archive.OnExt4WithNoJournalLeavesNoRemovedInodeLiveOnTheDisk` | Fixed, by its author's 793 cuts. The test counts the syncs, and cuts no power |
+| `increment-after-a-killed-drop-stores-everything` | `Backup.AnUnfinishedDropCosts…` | Fixed, with the same limit. A killed large transaction has a script of its own |
+| `size-with-a-leading-zero-is-octal` | `command.feed` | Fixed, and stricter |
+| `sandbox-misses-a-chgrp-beside-a-teammates-log` | `PlantedInASandbox.NoCommitGoesToATeammatesLog…` | Fixed by a refusal, which the script allowed |
+| `exclusive-mode-keeps-an-old-user-version`, `shared-cache-keeps-exclusive-locking` | `Neighbours.ExclusiveLockingMisses…` | Fixed, and stricter, since an error no longer passes |
+| `journal-mode-off-reaches-an-attached-file` | `Neighbours.AFailedStatementLeavesNoRowsWithTheJournalOff` | Fixed, and as strict |
+| `aio-timeout-freezes-the-loop` | `test_reads_do_not_wait_for_the_timeout_after_a_cancelled_update` | Fixed within the script's 2 s, though the first read still holds up the loop for a second. The test demands its error, but does not time it |
+| `conversion-pause-ends-the-programs` | `Etcd.ASilentMemberNeedNotHoldUp…` and `Founding.AProgramRunsOnWhile…` | **Weaker.** The script passed in 15 of its author's 16 runs under load. But no test times the whole pause, or fails if a founding does not ask for the shorter wait |
+| `program-outlives-a-paused-relay` | `OneHistory.AProgramIsStoppedOnAPrimaryWhoseRelayStaysPaused` | **Weaker.** The script was wrong to count its 10 s from the pause, and not from the election. But the test allows 200 s |
+
+## Scripts that now show what is left of a bug
+
+| script | its old case | verdict |
+|---|---|---|
+| `exit-from-a-signal-inside-malloc-hangs` | `DropInExit.FromASignalHandlerInsideMallocEndsTheProgram` has it | As strict |
+| `copy-whose-failed-sync-was-ignored-takes-commits` | `UnstoredCopy.IsStoredThoughAnotherProgramHeardOfTheFailure` has it | As strict |
