@@ -60,17 +60,17 @@ These come from reading, unless a row says more. The judges of T2 to T4 are not 
 | T6 | Scripts that fail or lost their aim | Most have a cause and [a named substitute](scripts-after-format-3.md). `short-timeout-is-passed-in-the-turn` has none, and failed more often than on 0.5, so it is **not settled**. Nor are the two that ran out of time. None was run again |
 | T7 | Three scripts were deleted | The first went too soon, and `OneHistory.AFolderThatWasPutBackOrEmptiedTakesNoCommit` now tests its subject. The third is back. The second has 248 clean rounds, which is **thin**, since its control did not show the loss either |
 | T18 | Three changes of the simulator | As strict. A copy that is put back brings back its own two settings. Only an onlooker's memory has the mark by which it is passed over, so the session's is still checked |
-| T22 | Guards whose removal the simulator does not catch | Nothing was loosened. [Ordinary tests catch their removal](#guards-that-the-lead-took-out) |
+| T22 | Guards whose removal the simulator does not catch | Nothing was loosened. [Ordinary tests catch their removal](#guards-that-were-taken-out) |
 | T24 | Tests that format 3 removed | Weaker, with a cause; only their names were compared. Most concern `-shm` or the guesses at copies, which are gone, or have a successor. That a dying handle holds up a newcomer is a real loss, which the successor states |
 | T25 | Bounds that were widened | The log's bounds doubled with its copies, which is as strict. The longer timeout still requires `busy`. The sizes after `compact` are weaker, with a cause: they subtract the engine's own figure for the spare. `UnusualHost.AClosedDatabaseOfOneRow…` bounds that for a small file |
 | T30 | A large transaction's last commit may be stretched | **Open: no test.** The checker tried seven workloads in which that commit pushes out the whole feed, and all passed without the fix |
-| T33 | Naps in a crowd | **Open: no test.** They change only speed. The checkpoint's turn [has a test](#guards-that-the-lead-took-out) |
+| T33 | Naps in a crowd | **Open: no test.** They change only speed. The checkpoint's turn [has a test](#guards-that-were-taken-out) |
 | T34 | Syncs whose tests only watch the calls | **Open** for the key file and the relay's folder. The tests would notice a missing call, but they cut no power |
 | T36 | The released engine was not the one that was searched | **Open.** The search below is far too small to settle that, and the engine has changed since |
 
-## Guards that the lead took out
+## Guards that were taken out
 
-For 0.7.1 the lead took each of these out of the code, and saw its test fail. Three had no such test, so the lead wrote those that are marked as new.
+For 0.7.1 a model took each of these out of the code, and saw its test fail. Three had no such test, so it wrote those that are marked as new.
 
 | row | guard | test |
 |---|---|---|

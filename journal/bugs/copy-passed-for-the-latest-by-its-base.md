@@ -17,8 +17,6 @@ That cures the refusal after a very old backup was restored and written once.
 **Cost.** One more listing where an archive has several ends, and two reads for each end if it has several databases. Files that were restored while the old archiver still ran,
 or by an older release, or put back with no kept log, take over only with a commit after their first base.
 
-**Left.** These were found by reading, and have no script. A copy with no such note, which has more commits than the live database and keeps no log, still seems to follow it across a gap.
-As the guide says, any copy takes over if it commits, and archives that, after the other's archiver last ran.
+**Left.** As the guide says, any copy takes over if it commits, and archives that, after the other's archiver last ran.
 
-**Still open.** A tester, which is a model, showed that a plain copy with no note and no kept log passes for the latest if it has had more commits than the live database
-(`archive/plain-copy-with-more-commits-passes-for-the-latest`). That has [a fix of its own](plain-copy-passed-for-the-latest.md).
+A plain copy with no note and no kept log also passed for the latest, if it had more commits than the live database. That has [a fix of its own](plain-copy-passed-for-the-latest.md).

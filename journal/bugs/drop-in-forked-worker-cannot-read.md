@@ -15,7 +15,6 @@ of its own, and the engine refuses newcomers to a deleted file.
 The child cannot go on with its parent's snapshot: that rests on the parent's slot, which the parent may give up at any time, and checkpoints then reuse the blocks under the child.
 If the whole folder is gone, as a temporary one is, the child now finds both files among its parent's descriptors in `/proc`, and joins for reading. Its check of names still fails, so it confirms no commit. `DropInFork.AnInheritedReaderOutlivesItsFolder` shows that.
 It stays refused if the folder remains, where it might touch a new database's side files, or if it has given up its rights.
-Both put answers at risk, where the bug gives an error.
 
 ## Two more, from the same round's fixes
 

@@ -1,6 +1,6 @@
 # An increment of every page took a spare back
 
-**Found by** a tester, which is a model, through [a fix that was then undone](increment-was-refused-after-leave.md). The lead found by reading that 0.7.0 has two more ways to it: a cluster's host, and a database that has forgotten epochs.
+**Found by** a tester, which is a model, through [a fix that was then undone](increment-was-refused-after-leave.md). By reading, 0.7.0 has two more ways to it: a cluster's host, and a database that has forgotten epochs.
 
 **How it showed.** A database that lacked its last backup's commits made an increment on that backup. A spare took the increment without `--replace`, and lost a confirmed row.
 

@@ -7,7 +7,7 @@ Found by a tester, which is a model: `operator/increment-stores-everything`.
 - **Fix:** the id of such work is now at least the position at which it began, and the backup asks for the changes since then. An id of 0.2.0's is lower, which only asks for more.
   A restore lets the digests decide about an increment that starts before the last backup's own position.
 - **A trap:** that start may be in the past of a copy that is put back, though the backup is not. So a low bit marks it, and it is trusted only if no session has skipped since.
-- **Left:** a backup that had to finish a drop or a committed transaction by itself, or to leave out leaks, has pages that the database never had. The next increment stores every page.
+- **Left:** a backup that had to finish a committed transaction by itself, or to leave out leaks, has pages that the database never had. The next increment stores every page.
 - **Also:** with leaks, the walk that finds them was neither paced nor interruptible in a backup, and `check` made it twice.
 - **Tests:** `Backup.ABulkLoadAtItsBaseCostsAnIncrementOnly*`, `History.ACopyFromDuringABulkLoad*`, and the planted bug `increment_misses_bulk_load`.
 

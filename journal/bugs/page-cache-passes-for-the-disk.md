@@ -27,7 +27,7 @@ A stamp in the header was rejected, since reading a copy would then change its b
 
 **Cost.** Three calls in each first open, and two in a session's first commit. After a copy, a restore or a session of an earlier release, the first open reads up to 64 MiB.
 
-**What failed.** At first it dropped the rest from the cache, so that no commit could rest on unstored bytes. A tester, which is a model, found that every upgrade paid for that, with 0.73 s for 2 GB and a cold cache.
+**What failed.** At first it dropped the rest from the cache, so that no commit could rest on unstored bytes. A tester, which is a model, found that every upgrade paid for that, with 0.73 s for 2 GB and a cold cache. Nor did it drop pages that an onlooker had mapped.
 
 **What is left.** A file system with no extended attributes. A failure that spares a copy's first 64 MiB. And a copy that is written over a file whose label still fits, as by `cp -a` over its original, or by a second `cp` over a copy that was only read.
 

@@ -3,6 +3,7 @@
 **Found by** a tester, which is a model, before release 0.7.0.
 
 **How it showed.** A database was copied before it was first archived, and the copy had more commits. After one `wharf archive base` of the copy, a restore gave its rows, and pruning removed the live history.
+Another tester showed the same in 0.7.0 with an old host or a replaced lagging primary that returned after a pruning, and with a copy that 0.6 had restored.
 
 **Cause.** Any later stretch with a higher number was taken to follow an end across a gap. The archive had nothing that could tell a gap from a fork.
 
@@ -10,6 +11,7 @@
 but pruning keeps the end. Pruning also no longer gives up a history for one base of a database that was restored under another name.
 
 A tester, also a model, found that this left an archive of nightly bases ambiguous for good after such a restore. So a second base with further commits settles it (`Copies.OneThatWasRestoredElsewhere*`).
+It also found that a damaged lineage was reported as a fork. A restore now names the damage.
 
 **Test.** `Copies.APlainOneWithMoreCommits*`, `Copies.OneBaseOfOneThatWasRestoredElsewhere*`, `Archive.GivesUpWhatCameBeforeAGap*`, and the model `ForkedHistories.ThatHaveOnlyBases*`.
 

@@ -1,6 +1,6 @@
 # Six damaged tables took all places for large transactions
 
-**Found by** reading. A tester, which is a model, wrote `storage/six-stuck-tables-stop-large-commits`. No sound table took a large transaction, and none could be created or dropped.
+**Found by** reading. A tester, which is a model, then showed it. No sound table took a large transaction, and none could be created or dropped.
 
 **Cause.** The root page has six places for layer sets, and each stuck layer kept its own.
 
@@ -12,3 +12,6 @@ So the moved trees get both the earlier set's owner and new ids.
 **Cost.** None while fewer than five sets are stuck.
 
 **Test.** `ContainedDamage.InMoreTablesThanThereArePlacesStopsNoOtherTable`. In a trial build that joined from two sets on, 2,568 simulated runs built that step 268 times, and broke no promise.
+
+**Still open.** A layer cannot move over one of its own table. Another tester had eight programs each commit a large transaction to one table on a nearly full disk. Six stuck layers took all the places, so drops and long erases of every table gave `no_space`.
+A stuck table is refused only before a transaction is built. To keep such a set out of the last place is left to try.
