@@ -6,7 +6,6 @@
 #include "files/file_header.h"
 #include "files/quorum_file.h"
 #include "host/glance.h"
-#include "pager/standby.h"
 #include "replica/tap.h"
 
 namespace wharf::cluster {
@@ -115,7 +114,7 @@ void RealEngine::tend(const Status& status) {
 
 // Pages arrive without the flags that the root needs for them. Any snapshot looks for that.
 void RealEngine::note_features() {
-  if (has_history() && !has_inherited_tail(pager())) (void)database_.value().snapshot();
+  if (has_history()) (void)database_.value().snapshot();
 }
 
 void RealEngine::keep_log() {

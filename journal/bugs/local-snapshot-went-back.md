@@ -1,14 +1,17 @@
-# A local snapshot went back after a crash
+# Open: a local snapshot goes back after a crash
 
-Testers, which are models, took this from the docs' own admission. A quorum's host showed a commit, all its processes were killed, and a local snapshot then showed the row from before.
+Testers, which are models, took this from the docs' own admission. A quorum's host shows a commit, all its processes are killed, and a local snapshot then shows the row from before.
 
-**Cause.** A confirmation reaches the log up to 0.1 s after readers see it. A recovery cannot tell a commit that was shown from one that the cluster will undo, and it hid both.
+**Cause.** A confirmation reaches the log up to 0.1 s after readers see it. A recovery cannot tell a commit that was shown from one that the cluster will undo, and it hides both.
 
-**Fix.** The disks are the same in both runs, so the host answers in neither. A local snapshot waits until the tail that its session began with is confirmed or undone, and gives `busy` at the timeout. Nothing new is stored.
+**Tried and undone** (44933b88). A local snapshot waited until the tail that its session began with was confirmed or undone. That cures it: a tester saw no read go back among 128,649.
+But the same tester found four new bugs, which need no crash, and there was no time to mend and test them.
 
-**Tests.** `Nodes.ALocalSnapshotWaitsUntilTheTail…`. `Nodes.TheTailStaysUnseen…` asked for the old answer after each crash. It now checks the same rows and number in a snapshot of the latest commit.
+| what broke | what is left to try |
+|---|---|
+| The drop-in's open with local reads hung after an orderly stop under load | Give that wait a limit, without failing the open |
+| `sqlite3.connect` and a feed's follower failed at their start | Their own first looks show no row, so they need not wait |
+| `at_least` of a confirmed point gave `busy` | Likewise, since it promises only that point |
+| After an undo, a later tail counted as inherited | Compare positions, and not commit numbers |
 
-**Cost.** A host that crashed under load gives no local snapshot until its relay reaches a primary. A local backup and a salvage still read it. Commits cost no more, which they would with a sync for each confirmation. That was not built.
-
-**What stays.** An onlooker and a local backup go by the log, so they can show less than other handles have. So can a host whose disk was put back.
-From reading, so can one that takes a whole copy straight after the crash, from a new primary that has yet to confirm as much.
+**Script.** `tests/known_issues/run standbys/local-snapshot-goes-back-after-a-crash`.

@@ -102,24 +102,6 @@ void await_latest(const Pager& pager, const Deadline& deadline) {
   }
 }
 
-bool has_inherited_tail(const Pager& pager) {
-  const Region& region = pager.log().region();
-  const CommitNumber reached_to = confirmed(region).commit;
-  if (reached_to >= region->history.certain.point().commit || !needs_rounds(region) ||
-      pager.log().is_followed())
-    return false;
-  const NodeRecord record = node_record(region);
-  return record.settings.has(NodeSettings::undoing) ? reached_to < record.digest : has_tail(region);
-}
-
-void await_inherited_tail(const Pager& pager) {
-  if (!has_inherited_tail(pager)) return;
-  for (const Deadline deadline = pager.deadline(); has_inherited_tail(pager);) {
-    deadline.check(pager.path(), "this host's relay to learn whether its last commits were confirmed");
-    await_confirmed_past(pager.log().region(), pager.confirmed(), deadline.nap(Deadline::poll_interval));
-  }
-}
-
 void await_membership(const Pager& pager, const Location& location) {
   if (!opens_any_files(pager)) await_members_files(pager, location.is_for_relay);
 }

@@ -39,11 +39,6 @@ void pin_by_default(const Pager& pager, const Pin& pin) {
   pager.options().local_reads ? pin() : pin_latest(pager, pin);
 }
 
-// For a local read. An earlier session of a quorum's host may have shown commits whose confirmation it did not live to log. So this
-// waits until the tail that the session began with is confirmed or undone, and gives Errc::busy at the timeout.
-void await_inherited_tail(const Pager& pager);
-bool has_inherited_tail(const Pager& pager);
-
 // Errc::busy for an onlooker beside writers, whose commits in doubt it cannot settle.
 void check_can_settle(const Pager& pager);
 void await_at_least(Pager& pager, const Freshness& freshness);  // until a snapshot would have that commit

@@ -122,7 +122,6 @@ Engine::WorkspacePtr Engine::begin_latest(LogPosition at_least) {
 Engine::WorkspacePtr Engine::begin_local() {
   for (WorkspacePtr result = workspace();;) {
     if (awaits_relay(pager_.log().region())) {
-      await_inherited_tail(pager_);
       pager_.before_transaction();
       result->begin(Mode::reading, Start::durable);
       return result;

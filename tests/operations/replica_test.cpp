@@ -391,20 +391,17 @@ TEST_F(Nodes, TheTailStaysUnseenThroughCheckpointsClosesAndCrashes) {
   a().put_deferred("tail", "1");
   b().follow(a());
   const Place confirmed = b().relay.confirmed(), last = b().relay.last();
-  const auto expect_unseen = [&](Snapshot snapshot) {
-    EXPECT_EQ(snapshot.point().number, confirmed.number);
-    EXPECT_EQ(contents_of(std::move(snapshot))["t"], first_rows_);
+  const auto expect_unseen = [&](Database db) {
+    db.checkpoint();
+    EXPECT_EQ(contents_of(db.snapshot())["t"], first_rows_);
+    EXPECT_EQ(db.snapshot().point().number, confirmed.number);
   };
-  b().db.checkpoint();
-  expect_unseen(b().db.snapshot());
+  expect_unseen(b().db);
   b_.reset();
   for (uint64_t crashes = 1; crashes < 10; ++crashes) {  // each takes a segment, and the cap has fewer
     crash_after(b_path_, node_options(), [&](Database& db) {
-      Replica relay(pager_of(db));
-      relay.set_log_keep_bytes(crashes << 10);
-      db.checkpoint();
-      relay.release_reads(UINT64_MAX);  // so the cluster has confirmed no more
-      expect_unseen(db.snapshot(Freshness::latest()));
+      Replica(pager_of(db)).set_log_keep_bytes(crashes << 10);
+      expect_unseen(db);
     });
   }
   b_.emplace(b_path_);
@@ -412,29 +409,6 @@ TEST_F(Nodes, TheTailStaysUnseenThroughCheckpointsClosesAndCrashes) {
   EXPECT_EQ(b().relay.last(), last);
   b().lead(2);
   EXPECT_TRUE(b().rows().contains("tail"));
-}
-
-TEST_F(Nodes, ALocalSnapshotWaitsUntilTheTailOfAnEarlierSessionIsConfirmedOrUndone) {
-  start_quorum();
-  for (const bool is_kept : {true, false}) {
-    const CommitNumber before = b().relay.last().number;
-    a().put_deferred(is_kept ? "kept" : "undone", "1");
-    b().follow(a());
-    b_.reset();
-    if (is_kept) {
-      crash_after(b_path_, node_options(), [&](Database& db) {
-        Replica(pager_of(db)).confirm(before + 1);
-        EXPECT_EQ(db.snapshot().point().number, before + 1);
-      });
-    }
-    b_.emplace(b_path_);
-    Database hasty = Database::open(b_path_, node_options(0s));
-    EXPECT_THAT([&] { return hasty.snapshot(); },
-                testing::Throws<Error>(testing::Property(&Error::code, Errc::busy)));
-    auto rows = std::async(std::launch::async, [&] { return b().rows(); });
-    is_kept ? b().confirm_all() : b().relay.undo_to(before);
-    EXPECT_EQ(rows.get(), (Rows{{"first", "row"}, {"kept", "1"}}));
-  }
 }
 
 TEST_F(Nodes, ASalvageSaysIfItHasKeptCommitsThatWereNotConfirmed) {
