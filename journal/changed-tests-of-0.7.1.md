@@ -32,7 +32,6 @@ A reviewer judged these, and the scripts below, by reading. It ran none of them.
 | `PlantedInASandbox.ARecoveryKeepsSuchALog`, which 0.7.0 lacks | It replaces a test that demanded the opposite | The first was wrong, since to leave that log cost an archive its commits |
 | `test_the_drop_in_gives_up_on_a_host_that_is_cut_off`, which 0.7.0 lacks | A reader must give up, and not an open | The first was wrong, since some programs delete their data after a failed open |
 | `Etcd.ASilentMemberNeedNotHoldUp…` and `BackupOrder.AnIncrementFollowsTheLastBackupBeforeATimeInACluster`, which 0.7.0 lacks | They went with fixes that were undone | Both bugs are known issues, with scripts |
-| `Nodes.TheTailStaysUnseenThroughCheckpointsClosesAndCrashes` | After each crash it reads the latest commit, and not a local snapshot | As strict about the tail: the crashes, rows and number are the same. It no longer demands a local answer then, since that promise was given up to fix a wrong answer. A new test demands `busy` |
 | `scripts/test` | The linters run earlier | As strict. A fault that they find still fails it |
 
 ## Scripts of known issues that were deleted
@@ -51,7 +50,6 @@ A reviewer judged these, and the scripts below, by reading. It ran none of them.
 | `six-stuck-tables-stop-large-commits` | `ContainedDamage.InMoreTablesThanThereArePlaces…` | Fixed, with eight tables. The test damages the tables' pages, and the script the layers'. Six layers of one table are a known issue |
 | `commits-are-put-in-doubt-without-end` | `Nodes.DeferredCommitsStopWithoutAMajority…` | Fixed. The test allows 30 commits, a tenth of a second apart, where the script allowed 5 s |
 | `stale-marks-stop-a-new-lagging-standby` | `OneHistory.OldMarksGiveWay…` | Fixed for new marks. The test checks the cause, that the host joins no quorum, and not that it follows after a restart |
-| `local-snapshot-goes-back-after-a-crash` | `Nodes.ALocalSnapshotWaitsUntilTheTail…` | Fixed by a refusal. The script's check allowed that, though its heading asked for the row |
 | `program-outlives-a-paused-relay` | `OneHistory.AProgramIsStoppedOnAPrimaryWhoseRelayStaysPaused` | As strict. The script was wrong to count its 10 s from the pause. The test counts them from the election |
 
 ## Scripts that now show what is left of a bug

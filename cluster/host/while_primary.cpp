@@ -128,7 +128,7 @@ class Witness {
     if (steady_now() < proven_until_ || is_onlooker || !database.role().by_quorum) return true;
     asked_at_ = steady_now();
     const bool has_answer = !caught([&] { (void)database.snapshot(Freshness::latest()); }, Errc::busy,
-                                    Errc::interrupted, Errc::io);
+                                    Errc::interrupted, Errc::io, Errc::incompatible);
     asked_at_ = Time();
     if (has_answer) proven_until_ = steady_now() + proof_gap;
     return has_answer;

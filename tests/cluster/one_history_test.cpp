@@ -53,7 +53,7 @@ class OneHistory : public testing::Test {
     a_.expect_command({"remove", "b"}, 0, "has left");
     for (Site* host : {&a_, &b_}) host->stop();
   }
-  void expect_program_to_stop_after(const std::function<void()>& fault) {
+  void expect_program_to_stop_after(const std::function<void()>& fault, bool runs_again = false) {
     init_quorum();
     start_all("voters    a, b, c");
     const std::string log = directory_.file("program");
@@ -61,11 +61,13 @@ class OneHistory : public testing::Test {
     const wharf::test::Process command([&] {
       execute({WHARF_COMMAND, "cluster", "run", a_.path(), "--", "sh", "-c", script, log});
     });
-    await("the program to run", [&] {
+    const auto runs = [&] {
       return a_.command({"switch", "--to", "a"}).status == 0 && file_text(log) == "runs\n";
-    });
+    };
+    await("the program to run", runs);
     fault();
     await("the program to stop", [&] { return file_text(log) == "stopped\n"; });
+    if (runs_again) await("the program to run again", runs);
   }
   void take_image() const {
     fs::remove(folder_of(a_) / ".yard.db-door");  // a socket cannot be copied
@@ -445,6 +447,16 @@ TEST_F(OneHistory, RootWritesNoKeyThroughAUsersLink) {
 
 TEST_F(OneHistory, AProgramIsStoppedOnAPrimaryWhoseRelayHasDied) {
   expect_program_to_stop_after([&] { a_.kill(); });
+}
+
+TEST_F(OneHistory, AProgramRunsAgainOnAPrimaryWhoseFilesWereReplaced) {
+  const auto replace_files = [&] {
+    a_.kill();
+    std::this_thread::sleep_for(2s);  // by when the command is waiting for the dead relay's answer
+    a_.remove_database();
+    a_.start();
+  };
+  expect_program_to_stop_after(replace_files, /*runs_again=*/true);
 }
 
 TEST_F(OneHistory, AProgramIsStoppedOnAPrimaryWhoseRelayStaysPaused) {

@@ -1,0 +1,16 @@
+# What the fixes of 0.7.1 cost
+
+Release 0.7.0 (2092def8) and commit 130d1919 ran `wharf-bench gateway` in turn, three times each, on an idle 32-core AMD EPYC guest. Both were built with `-O2 -DNDEBUG`.
+These are short bursts. A cell gives the three runs in order.
+
+| | 0.7.0 | 130d1919 |
+|---|---|---|
+| `--gb 2 --seconds 8`: thousands of commits/s | 77, 83, 85 | 99, 91, 92 |
+| `--gb 2 --seconds 10 --rate 25000 --faults`: p99 in ms | 1.16, 1.23, 2.59 | 1.38, 1.74, **20.2** |
+| The same: µs of processor for each commit | 163, 163, 184 | 170, 179, 196 |
+| `--gb 0.25 --rate 25000 --pause 2 --situation standbys@8:quorum`: p99 in ms | 6.36, 19.9, **377** | 7.47, 9.57, **157** |
+
+Both builds got slower from run to run, for a cause that was not found, and the last quorum run of 130d1919 did not hold its rate. So these figures show only large differences.
+Under faults, the new build had the higher p99 and processor time in every pair. No change explains its higher saturated rate.
+
+Python's reads in a program with threads take 2 to 2.8 times as long on tmpfs and overlays, in a tester's runs on a busy machine. Each bug's page in [bugs/](bugs) has its own cost.
