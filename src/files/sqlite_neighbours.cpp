@@ -34,19 +34,22 @@ bool is_idle_journal(const File& file) {
   return (zeros >= 12 && has_size_at(20) && has_size_at(24)) || is_size(zeros - zeros % sizeof(uint32_t));
 }
 
-// A connection to the earlier file may have a blank one open, and fill it later. An empty file may be anyone's, so it
-// counts only as a log that has SQLite's index beside it.
-Content content_of(const File& file, const platform::Path& database) {
+// It may be a database that is being created. If it is not, this lock keeps it from becoming one until `file` is closed.
+bool stays_empty(const File& file) {
+  return file.status().size == 0 &&
+         file.try_lock(sqlite_locks.offset, sqlite_locks.size, platform::LockKind::shared) &&
+         file.status().size == 0;
+}
+
+// A connection to the earlier file may have a blank one open, and fill it later.
+Content content_of(const File& file) {
   std::array<char, 4> bytes{};
   file.read(0, bytes);
   const std::string_view start(bytes.data(), bytes.size());
   if (start == "\x37\x7f\x06\x82" || start == "\x37\x7f\x06\x83" || start == "\xd9\xd5\x05\xf9")
     return Content::pages;
-  const bool is_blank = file.path().name().ends_with("-journal")
-                            ? bytes == decltype(bytes){} && is_idle_journal(file)
-                            : file.status().size == 0 &&
-                                  platform::owner_at(platform::sibling_path(database, "-shm")).has_value();
-  return is_blank ? Content::blank : Content::foreign;
+  const bool may_be_journal = file.path().name().ends_with("-journal") && bytes == decltype(bytes){};
+  return stays_empty(file) || (may_be_journal && is_idle_journal(file)) ? Content::blank : Content::foreign;
 }
 
 // In a sticky directory, anyone can leave a file that the database's users cannot move. SQLite uses its pages whoever
@@ -85,7 +88,7 @@ void set_sqlite_logs_aside(const File& file, const platform::Path& name) {
   for (const char* const ending : {"-wal", "-journal"}) {
     const std::optional<File> log =
         File::open_found(platform::sibling_path(name, ending), platform::Access::read);
-    const Content content = log ? content_of(*log, name) : Content::foreign;
+    const Content content = log ? content_of(*log) : Content::foreign;
     // If a SQLite file has taken our name, the log is that file's.
     if (!log || content == Content::foreign || !file.has_its_name()) continue;
     set_aside(*log, content);

@@ -1,6 +1,8 @@
 // Databases on Wharf beside SQLite's own files, and beside programs that lack the extension.
 #include <dlfcn.h>
+#include <fcntl.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <bit>
 #include <cstring>
@@ -57,12 +59,24 @@ TEST_F(Neighbours, AJournalThatSqliteHasYetToSyncOrHasSpentIsSetAsideToo) {
   }
 }
 
-TEST_F(Neighbours, AFileThatIsEmptyOrOnlyStartsWithZerosIsNotTakenForSqlites) {
+TEST_F(Neighbours, AnEmptyJournalThatAConnectionMayYetFillIsSetAside) {
+  for (const std::string ending : {"-wal", "-journal"}) {
+    std::ofstream(dir_.file() + ending).close();
+    Database::open(dir_.file()).close();
+    EXPECT_FALSE(fs::exists(dir_.file() + ending)) << ending;
+  }
+}
+
+TEST_F(Neighbours, ANewDatabaseOrAFileThatOnlyStartsWithZerosIsNotTakenForSqlites) {
   const std::string lmdb_start = std::string(10, '\0') + "\x08" + std::string(5, '\0') + "\xde\xc0\xef\xbe";
   for (const std::string& content : {std::string(), lmdb_start, std::string(70'000, '\0')}) {
     for (const std::string ending : {"-wal", "-journal"}) {
       std::ofstream(dir_.file() + ending) << content;
+      const int creator = ::open((dir_.file() + ending).c_str(), O_RDWR | O_CLOEXEC);
+      const struct flock all { .l_type = F_WRLCK };
+      EXPECT_TRUE(!content.empty() || fcntl(creator, F_OFD_SETLK, &all) == 0);
       Database::open(dir_.file()).close();
+      ::close(creator);
       EXPECT_TRUE(fs::exists(dir_.file() + ending)) << ending << " of " << content.size();
     }
   }
