@@ -60,3 +60,9 @@ A reviewer judged these, and the scripts below, by reading. It ran none of them.
 | `copy-whose-failed-sync-was-ignored-takes-commits` | `UnstoredCopy.IsStoredThoughAnotherProgramHeardOfTheFailure` has it | As strict |
 | `inherited-reader-needs-the-files-name` | `DropInFork.AnInheritedReaderOutlivesItsFolder` has it | As strict |
 | `conversion-waits-for-a-silent-etcd-member` | It is `conversion-pause-ends-the-programs` under a new name | As strict |
+
+## The last changes
+
+| test | change | verdict |
+|---|---|---|
+| `Neighbours.ANewDatabaseOrAFileThatOnlyStartsWithZeros…`, which is new in 0.7.1 | An empty neighbour must stay only while it is locked, and another test requires that it is otherwise set aside | Narrower, with a cause: leaving it could destroy the database |
