@@ -66,3 +66,4 @@ A reviewer judged these, and the scripts below, by reading. It ran none of them.
 | test | change | verdict |
 |---|---|---|
 | `Neighbours.ANewDatabaseOrAFileThatOnlyStartsWithZeros…`, which is new in 0.7.1 | An empty neighbour must stay only while it is locked, and another test requires that it is otherwise set aside | Narrower, with a cause: leaving it could destroy the database |
+| The planted bug `late_part_is_taken` | A run that outlasts its steps no longer counts as catching it | **Not as strict.** The catch is stricter, but [a failing seed](bugs/simulated-run-outlasts-its-steps.md) is now passed over with no fix. Every full run of the tests tries that seed as a known issue |
