@@ -61,7 +61,7 @@ at 33 ms each, and **23 failed**. So the answer to the question is yes. No run l
 | 2010111773, 2024444609 | A primary had forgotten its oldest epochs, in the first seed on a full disk. It refused a standby that was that far behind, as `parted` | Open |
 | 2042210159 | A reader was paused in its open of a file that had just been upgraded, and held the lock that keeps writers out. Others got `incompatible` | Open |
 | 2000047590 | With one index bucket, an unconfirmed tail made a record outgrow its segment, which gave `limit_exceeded` | Open. I tried waiting until the horizon moved, but a test of that still failed, with `outcome_unknown` |
-| 2015129573 | The run reached the limit of 200 million steps. Both standbys were still taking commits, slowly, while the primary's relay read about 100 slices of its log for each | Open. Probably the simulator's choice `replica.forgets_soon` is to blame, but I did not show that they would catch up |
+| 2015129573 | The run reached the limit of 200 million steps. Both standbys were still taking commits, slowly, while the primary's relay read about 100 slices of its log for each | A later run with the same symptoms [was traced and fixed](bugs/simulated-run-outlasts-its-steps.md) |
 
 The engine that is released is not quite the one that was searched. It has these five fixes, a sync more at a close, and a read more in a checkpoint. With them, commit 48c568b0, I made only about 5,000 runs, all clean.
 

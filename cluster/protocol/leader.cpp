@@ -39,9 +39,11 @@ void Leader::receive(const Context& context, const Name& from, const Ack& ack, L
   for (; !in_flight.empty() && in_flight.front().last <= ack.matched.number; in_flight.pop_front()) {
     fit_window(context, standby, in_flight.front());
     standby.bytes_in_flight -= in_flight.front().bytes;
+    if (standby.arrived_since_miss) *standby.arrived_since_miss += in_flight.front().bytes;
   }
   // A standby that has heard a later round, and lacks the batch, has missed it. No timer is needed.
   if (in_flight.empty() || in_flight.front().round <= ack.round) {
+    if (!in_flight.empty()) standby.arrived_since_miss = 0;
     in_flight.clear();
     standby.bytes_in_flight = 0;
     standby.sent = ack.matched;
@@ -183,7 +185,8 @@ void Leader::stream(const Context& context, const Name& name, Standby& standby) 
   const bool is_due = standby.is_behind || context.now - standby.sent_at >= settings.batch_gap;
   const bool catches_up = voters_.size() > 1 && standby.sent.number < engine.confirmed().number;
   size_t room = catches_up ? std::min(settings.catch_up_bytes, settings.step_bytes) : settings.step_bytes;
-  const size_t window = std::max(standby.window_bytes, std::min(settings.step_bytes, settings.window_bytes));
+  size_t window = std::max(standby.window_bytes, std::min(settings.step_bytes, settings.window_bytes));
+  if (standby.arrived_since_miss) window = std::min(window, *standby.arrived_since_miss + 1);
   while (is_due && standby.ack && standby.bytes_in_flight < window && room != 0) {
     std::vector<Commit> commits =
         engine.read_commits(standby.sent.number, std::min(settings.message_bytes, room));

@@ -61,6 +61,8 @@ class Leader {
     std::deque<Batch> in_flight;
     size_t bytes_in_flight = 0;
     size_t window_bytes = 0;  // beyond which no batch begins; see fit_window
+    // All that follows a missed batch is sent again. So the window is then no more than has arrived since.
+    std::optional<size_t> arrived_since_miss;
     Time shortest_trip = Time::max();
     Append told;  // the heartbeat that would tell it nothing new
     Time told_at{};

@@ -8,9 +8,6 @@ Or the onlooker could hold the log's end and wait until that is confirmed. That 
 
 **An increment stores every page after a host's restart.** A node keeps no list of its sessions' positions. One outside the pages can be put back by itself, and an increment would then leave out changed pages.
 
-**Two simulated standbys had not caught up after 200 million steps.** With `replica.forgets_soon` the primary keeps one generation in memory, so two standbys in different ones make it read each again from its start, and
-`replica.thin_slice` makes that one read for each record. That fits the 100 slices for each commit. Every call still sends a commit, and a real relay keeps eight generations. The seed passes now, but takes another path, so this is not proved.
-
 **A paused standby does not come back while etcd is down.** A node that has lost all its links may be a restored machine, which has forgotten a promise. Only etcd can tell it the newest epoch.
 One cure was built as a trial: after etcd has failed, such a standby keeps its session, trusts its new links and stops being sure. The protocol's simulator reported nothing in 100 s, but nothing shows that it reached that path.
 It was not kept. By reading, a restored standby would then acknowledge a replaced primary, which would confirm commits. A safe cure must get the newest promise from all the other voters, and needs the model changed first.

@@ -93,33 +93,66 @@ TEST(Links, OneToAMachineThatWasReplacedMakesNoMoreRoundTrips) {
   EXPECT_EQ(exchange_pulses(5s, 5), 5s);
 }
 
-TEST(Leader, GivesAStandbyThatIsFarBehindOnlyItsShareOfEachStep) {
-  const Name self = "a";
-  const Settings settings{.step_bytes = 300};
-  StandIn engine;
-  Output output;
-  const Context context{self, settings, engine, output, 1ms};
-  Links links;
-  links.open("b", 0s);
-  links.send_pulses(context, {});
-  const uint64_t beat = std::get<Pulse>(output.messages.back().second).beat;
-  links.receive("b", {.beat = beat, .echo = beat, .stance = {.session = 1}}, context.now);
-  links.trust_until(beat);
-  Leader leader(context, 1, {"a"});
-  engine.allow_writes(true);
-  for (int i = 0; i < 1000; ++i) engine.write(std::string(100, 'v'));
-  leader.receive(context, "b", {.epoch = 1, .matched = leader.first()}, links);
+// A leader whose one standby lacks a thousand commits.
+struct Backlog {
+  explicit Backlog(const Settings& chosen) : settings(chosen) {
+    links.open("b", 0s);
+    links.send_pulses(context, {});
+    const uint64_t beat = std::get<Pulse>(output.messages.back().second).beat;
+    links.receive("b", {.beat = beat, .echo = beat, .stance = {.session = 1}}, context.now);
+    links.trust_until(beat);
+    engine.allow_writes(true);
+    for (int i = 0; i < 1000; ++i) engine.write(std::string(100, 'v'));
+    acknowledge(0, leader.first());
+  }
 
-  // Each answer widens its window, which would then let one step send ever more.
-  for (Point sent = leader.first(); sent != engine.last();) {
+  void step() {
     output = {};
     leader.step(context, links, true);
-    ASSERT_EQ(output.messages.size(), 1U);
-    const Append append = std::get<Append>(output.messages[0].second);
+  }
+  void acknowledge(uint64_t round, const Point& matched) {
+    leader.receive(context, "b", {.epoch = 1, .round = round, .matched = matched}, links);
+  }
+
+  const Name self = "a";
+  const Settings settings;
+  StandIn engine;
+  Output output;
+  Context context{self, settings, engine, output, 1ms};
+  Links links;
+  Leader leader{context, 1, {"a"}};
+};
+
+TEST(Leader, GivesAStandbyThatIsFarBehindOnlyItsShareOfEachStep) {
+  Backlog backlog({.step_bytes = 300});
+  // Each answer widens its window, which would then let one step send ever more.
+  for (Point sent = backlog.leader.first(); sent != backlog.engine.last();) {
+    backlog.step();
+    ASSERT_EQ(backlog.output.messages.size(), 1U);
+    const Append append = std::get<Append>(backlog.output.messages[0].second);
     ASSERT_FALSE(append.commits.empty());
     ASSERT_LE(append.commits.size(), 3U);
     sent = append.commits.back().point;
-    leader.receive(context, "b", {.epoch = 1, .round = append.round, .matched = sent}, links);
+    backlog.acknowledge(append.round, sent);
+  }
+}
+
+TEST(Leader, DoesNotSendAWholeBacklogAgainForEachBatchThatIsMissed) {
+  Backlog backlog({.message_bytes = 1});
+  size_t commits_sent = 0;
+  for (Point matched = backlog.leader.first(); matched != backlog.engine.last();) {
+    backlog.context.now += backlog.settings.heartbeat;
+    backlog.step();
+    uint64_t round = 0;
+    for (const auto& [peer, message] : backlog.output.messages) {
+      const auto& append = std::get<Append>(message);
+      if (!append.commits.empty() && ++commits_sent % 10 == 0) continue;
+      round = append.round;
+      if (!append.commits.empty() && append.after == matched) matched = append.commits.back().point;
+    }
+    backlog.acknowledge(round, matched);
+    ASSERT_LT(commits_sent, 4000U) << "with only " << matched.number << " taken";
+    ASSERT_LT(backlog.context.now, 100s);
   }
 }
 
