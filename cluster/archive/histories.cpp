@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "tree/root_record.h"
+
 namespace wharf::archive {
 namespace {
 
@@ -54,6 +56,20 @@ bool descends_from(Catalog& catalog, Stretch& stretch, Point commit, Evidence ne
   return stretch.lineage && stretch.lineage->has(commit).value_or(needed == Evidence::likelihood);
 }
 
+// Whether a restored database had made a commit of its own. Each epoch's first commit stamps the root page.
+bool was_written(Catalog& catalog, Base& base) {
+  bool is_stamped = false;
+  const auto read = [&] {
+    const Manifest manifest = read_manifest(catalog.store(), base.name);
+    const std::string pages = read_part(catalog.store(), {base.name.id, 0}, manifest);
+    is_stamped = !pages.empty() && header_of(pages).id == tree::root_page &&
+                 generation_of(manifest.position) < generation_of(header_of(pages).stamp) + ops::restore_skip;
+  };
+  if (const std::optional<Error> error = caught(read, Errc::corrupt))
+    catalog.note_damage(base.is_damaged, *error);
+  return is_stamped;
+}
+
 // For a stretch that is only a base. That may be dated far later than its commit, so only a restore's time shows that
 // it came after the other's end.
 bool was_restored_to_succeed(Catalog& catalog, Stretch& later, const Stretch& earlier,
@@ -75,6 +91,7 @@ bool was_restored_to_succeed(Catalog& catalog, Stretch& later, const Stretch& ea
   if (has_written_in_its_place || std::ranges::any_of(all, is_its_older_base)) return true;
   if (needed == Evidence::proof)
     return false;  // one base under another name may as well be of a copy for tests
+  if (!was_written(catalog, *later.path.bases.back())) return false;
   if (const Path::Step* other = earlier.path.step_with(number))
     return other->object->name.tag != later.end.tag;
   if (number > earlier.end.commit.number) return std::ranges::any_of(all, follows);

@@ -65,7 +65,7 @@ class Attempt {
     gather_changes();
     const PageId page_count = write_pages();
     // No backup of the source lies so far on, so no increment is taken to fit these pages, which are not as a backup's.
-    const Position origin = number_of(manifest_.position) + number_of(start_of(Generation{1} << 24));
+    const Position origin = number_of(manifest_.position) + number_of(start_of(ops::restore_skip));
     target_.finish(
         page_count, features_, {.database_id = manifest_.database_id, .position = origin},
         {.history_end = {LogPosition{origin}, path_.last.number}, .first_epoch = manifest_.first_epoch});

@@ -38,8 +38,7 @@ void check_rights_may_be_kept(const File& file, Placed placed, std::span<const F
 // Far above the backup's position, and above any that its source or an earlier restore of it is likely to use.
 // So their tickets are not taken for this database's.
 LogPosition first_horizon(Position backup) {
-  constexpr Generation distance = 1 << 24;
-  return LogPosition{backup + number_of(start_of(distance + platform::random_u64() % distance))};
+  return LogPosition{backup + number_of(start_of(restore_skip + platform::random_u64() % restore_skip))};
 }
 
 // The log of a crashed database that was replaced would stay, and keep rows that are erased later. The name

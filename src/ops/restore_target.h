@@ -15,6 +15,9 @@
 
 namespace wharf::ops {
 
+// A restored database's own positions lie at least so far past those of the pages that it was given.
+inline constexpr Generation restore_skip = 1 << 24;
+
 // When a main file was restored, which none of its own commits can precede. It follows the Origin, and is sealed likewise.
 struct Restoration {
   static constexpr uint64_t offset = Origin::offset + sizeof(Origin);

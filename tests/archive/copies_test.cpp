@@ -241,6 +241,34 @@ TEST_F(Copies, OneThatWasRestoredElsewhereTakesOverAnArchiveOfBasesAlone) {
   EXPECT_EQ(files_in("base").size(), 1U);
 }
 
+TEST_F(Copies, ARestoredOneTakesOverByABaseOnlyOnceItIsWritten) {
+  const std::string bad = directory_.file("bad.bak"), live = path_;
+  for (const bool writes : {false, true}) {
+    const State good = write();
+    take_base();
+    write(20);
+    take_base();
+    write(5);
+    backup(database(), bad);
+    database_.reset();
+    expect_command({"restore", path_, "--replace", "--archive", place_, "--until", good.point}, 0);
+    const State mended = write();
+    take_base();
+    use(directory_.file("audit.db"));
+    expect_command({"restore", path_, bad, "--replace"}, 0);
+    const State audited = writes ? write() : State(database());
+    take_base();
+    if (writes) {
+      expect_restores("latest", audited);
+    } else {
+      expect_command(restoring("latest"), 2, mended.point);
+    }
+    use(live);
+    fs::remove_all(place_);
+    fs::remove(bad);
+  }
+}
+
 TEST_F(Archive, GivesUpWhatCameBeforeAGapOnlyForABaseThatIsKnownToHaveIt) {
   const State early = write();
   take_base();
