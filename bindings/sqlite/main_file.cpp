@@ -29,6 +29,15 @@ MainFile::MainFile(const char* path, int flags)
   if (never_locks) file_.open(snapshot_.emplace(handle_.database().snapshot()));
 }
 
+MainFile::~MainFile() {
+  take_writer();
+  remove_super_journal();
+}
+
+void MainFile::remove_super_journal() {
+  guarded(SQLITE_IOERR_DELETE, [&] { return super_journal_.remove_if_unneeded(), SQLITE_OK; });
+}
+
 // SQLite reads the header as it opens the file, before it names the connection. It takes that only as a hint of the page size.
 void MainFile::with_view(const auto& use) {
   if (writer_) return use(*writer_);
@@ -195,6 +204,7 @@ void MainFile::become_reader() {
 int MainFile::unlock(int level) {
   if (level >= level_) return SQLITE_OK;
   level_ = level;
+  remove_super_journal();
   modes_.set_sealed(level == SQLITE_LOCK_SHARED);
   const bool was_long = guessed_at_ && Clock::now() - *std::exchange(guessed_at_, {}) > long_turn;
   if (level != SQLITE_LOCK_NONE) {
@@ -225,7 +235,8 @@ int MainFile::commit() {
 
 // When several files commit together, SQLite ignores failures in its second phase. So we commit in the first, before it
 // has cut the file to the length that its header gives.
-int MainFile::commit_beside_other_files() {
+int MainFile::commit_beside_other_files(const char* super_journal) {
+  super_journal_.note(super_journal);
   file_.truncate(writer(), file_.size_in_header());
   return commit();
 }
@@ -236,7 +247,7 @@ int MainFile::control(int operation, void* argument) {
       note_call();
       return commit();
     case SQLITE_FCNTL_SYNC:  // its argument names a super-journal
-      return argument != nullptr ? commit_beside_other_files() : SQLITE_OK;
+      return argument != nullptr ? commit_beside_other_files(static_cast<const char*>(argument)) : SQLITE_OK;
     case SQLITE_FCNTL_PDB:
       modes_.note_connection();
       if (connection_ == nullptr) connection_ = static_cast<sqlite3**>(argument);

@@ -18,6 +18,7 @@
 #include "sqlite/pager_modes.h"
 #include "sqlite/pragmas.h"
 #include "sqlite/stored_file.h"
+#include "sqlite/super_journal.h"
 
 namespace wharf::sqlite {
 
@@ -27,7 +28,7 @@ class MainFile {
   MainFile(const char* path, int flags);
   MainFile(const MainFile&) = delete;
   MainFile& operator=(const MainFile&) = delete;
-  ~MainFile() { take_writer(); }
+  ~MainFile();
 
   int read(std::span<char> out, uint64_t offset);
   int write(Bytes bytes, uint64_t offset);
@@ -48,7 +49,8 @@ class MainFile {
   void seal_if_checked();
   int reserve();
   int commit();
-  int commit_beside_other_files();
+  int commit_beside_other_files(const char* super_journal);
+  void remove_super_journal();
   void become_reader();
   std::optional<Transaction> take_writer();
   Transaction& writer();
@@ -64,6 +66,7 @@ class MainFile {
   Caches caches_;
   Pragmas pragmas_;
   PagerModes modes_;
+  SuperJournal super_journal_;
   // At most one of these is set.
   std::optional<Snapshot> snapshot_;
   std::optional<Transaction> writer_;

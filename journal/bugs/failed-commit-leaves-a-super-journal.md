@@ -1,7 +1,12 @@
-# A failed commit over two files leaves its super-journal
+# A failed commit over two files left its super-journal
 
-A tester, which is a model, saw the files. **It is open,** and no fix was built.
+A tester, which is a model, saw the files.
 
-By reading: SQLite deletes a super-journal as it rolls back a journal that names it, and none of ours does.
-To delete it when our commit fails is unsafe, since a plain file's hot journal would then count as committed.
-Our journal could instead show the name for as long as that file exists.
+**Cause.** SQLite deletes a super-journal as it rolls back a journal that names it, and none of ours does.
+
+**Fix.** A file notes the super-journal's name as it commits. At each later unlock, and at its close, it deletes that file if none of the journals that it lists is on disk.
+To delete it as soon as our commit fails would be unsafe, since a plain file's hot journal would then count as committed.
+
+**Test.** `Faults.AFailedCommitOverTwoFilesLeavesNoSuperJournal`, which failed without the fix.
+
+**Cost.** One failed `open` for each Wharf file in a commit over several files. It was not timed.

@@ -144,6 +144,27 @@ TEST_F(Faults, AFailedCommitBesideAPlainFileIsNotSeenDuringAQuery) {
   EXPECT_TRUE(child.succeeds());
 }
 
+TEST_F(Faults, AFailedCommitOverTwoFilesLeavesNoSuperJournal) {
+  for (const std::string vfs : {"wharf", "unix"}) {
+    Child child([&] {
+      signal(SIGXFSZ, SIG_IGN);
+      SqlConnection sql = connect();
+      sql.run("attach 'file:" + dir_.file(vfs) + "?vfs=" + vfs + "' as second");
+      sql.run("pragma second.page_size = 512; create table second.u(n); update t set n = 1");
+      {
+        const FailingWrites failing;
+        const rlimit room_for_plain_file{4000, RLIM_INFINITY};
+        setrlimit(RLIMIT_FSIZE, &room_for_plain_file);
+        EXPECT_NE(code_of(sql, "begin; update t set n = 2; insert into u values(1); commit"), SQLITE_OK);
+      }
+      EXPECT_EQ(sql.number("select count(*) from u"), 0);
+    });
+    EXPECT_TRUE(child.succeeds()) << vfs;
+    for (const auto& entry : std::filesystem::directory_iterator(dir_.file(".")))
+      EXPECT_THAT(entry.path().filename().string(), testing::Not(testing::HasSubstr("-mj"))) << vfs;
+  }
+}
+
 // Snapshots see only durable commits, so a row that one lacks could still be lost.
 TEST_F(Faults, WhatATransactionSawIsDurableHoweverItEnds) {
   const std::jthread counter([&](const std::stop_token& stop) {
