@@ -38,7 +38,7 @@ Archiver::Archiver(ArchiverOptions options)
       pager_(Database::State::engine_behind(database_).pager()),
       store_(open_store({options_.store.place, options_.store.endpoint, &pager_.files().main(),
                          options_.store.interrupted})),
-      streamer_(pager_, *store_, std::chrono::nanoseconds(options_.interval).count()),
+      streamer_(pager_, *store_, std::chrono::nanoseconds(options_.interval).count(), options_.find_yield),
       status_file_(pager_.files().main()),
       status_{.place = store_->full_name()} {
   for (const Status& earlier : read_statuses(pager_.files().main().path())) {

@@ -22,6 +22,7 @@ struct ArchiverOptions {
   std::optional<uint64_t> log_keep_bytes{};
   Pace base_pace{};
   Log log{};
+  FindYield find_yield{};
 };
 
 class Archiver {

@@ -145,16 +145,8 @@ std::vector<End> Catalog::find_ends() {
   return ends;
 }
 
-std::vector<DatabaseName> databases_in(Store& store) {
-  std::vector<DatabaseName> names;
-  for (const Listed& listed : store.list(DatabaseName::folder)) {
-    if (const auto name = parse<DatabaseName>(listed.name)) names.push_back(*name);
-  }
-  return names;
-}
-
 void check_is_archive(Store& store) {
-  if (databases_in(store).empty() && store.list(BaseName::folder).empty())
+  if (names_in<DatabaseName>(store).empty() && store.list(BaseName::folder).empty())
     fail(Errc::not_found, store.place(), "holds no archive");
 }
 

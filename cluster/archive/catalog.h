@@ -100,7 +100,15 @@ class Catalog {
   std::vector<std::string> damage_;
 };
 
-std::vector<DatabaseName> databases_in(Store& store);
+template <class Name>
+std::vector<Name> names_in(Store& store) {
+  std::vector<Name> names;
+  for (const Listed& listed : store.list(Name::folder)) {
+    if (const auto name = parse<Name>(listed.name)) names.push_back(*name);
+  }
+  return names;
+}
+
 void check_is_archive(Store& store);  // Errc::not_found unless some database has archived there
 
 }  // namespace wharf::archive

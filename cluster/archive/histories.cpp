@@ -143,6 +143,27 @@ bool takes_place_of(Catalog& catalog, Stretch& later, const Stretch& earlier, st
                                   : parted_after_the_end_of(catalog, later, earlier);
 }
 
+bool has_tag(const Stretch& stretch, uint64_t tag) {
+  return stretch.first.epoch == tag || std::ranges::any_of(stretch.path.steps, [&](const auto& step) {
+           return step.object->name.tag == tag;
+         });
+}
+
+// A replaced primary that returns archives before it hears of its successor, and so seems to be in use.
+void drop_those_that_yielded(Store& store, std::vector<Stretch>& stretches) {
+  const std::vector<YieldName> yields = names_in<YieldName>(store);
+  if (yields.empty()) return;
+  std::set<CommitId> yielded;
+  for (const ReignName& reign : names_in<ReignName>(store)) {
+    if (std::ranges::none_of(stretches, [&](const Stretch& each) { return has_tag(each, reign.tag); }))
+      continue;
+    for (const YieldName& yield : yields) {
+      if (yield.epoch == reign.epoch) yielded.insert(yield.last);
+    }
+  }
+  std::erase_if(stretches, [&](const Stretch& each) { return yielded.contains(each.end.commit); });
+}
+
 }  // namespace
 
 std::vector<End> latest_among(Catalog& catalog, const std::vector<End>& ends, Evidence needed) {
@@ -150,7 +171,9 @@ std::vector<End> latest_among(Catalog& catalog, const std::vector<End>& ends, Ev
   std::vector<Stretch> stretches;
   stretches.reserve(ends.size());
   for (const End& end : ends) stretches.push_back(stretch_to(catalog, end));
-  if (const std::vector<DatabaseName> databases = databases_in(catalog.store()); databases.size() > 1) {
+  if (needed == Evidence::likelihood) drop_those_that_yielded(catalog.store(), stretches);
+  if (const std::vector<DatabaseName> databases = names_in<DatabaseName>(catalog.store());
+      databases.size() > 1) {
     for (Stretch& stretch : stretches) stretch.source = source_of(catalog.store(), stretch.path, databases);
   }
   std::vector<End> latest;

@@ -40,7 +40,7 @@ void put_name(Store& store, const DatabaseName& name, const Pager& pager) {
 // Of two databases that come to an empty place at once, at least one sees the other at its second look.
 DatabaseName admit(Store& store, const Pager& pager) {
   const uint64_t id = pager.log().region().header().database_id;
-  std::vector<DatabaseName> others = databases_in(store);
+  std::vector<DatabaseName> others = names_in<DatabaseName>(store);
   const auto find = [&](uint64_t wanted) { return std::ranges::find(others, wanted, &DatabaseName::id); };
   if (const auto own = find(id); own != others.end()) return *own;
   if (const auto origin = ops::read_origin(pager.files().main(), id);
@@ -51,7 +51,7 @@ DatabaseName admit(Store& store, const Pager& pager) {
   }
   if (others.empty()) {
     put_name(store, {id}, pager);
-    others = databases_in(store);
+    others = names_in<DatabaseName>(store);
     std::erase_if(others, [&](const DatabaseName& other) { return other.id == id || other.origin != 0; });
     if (others.empty()) return {id};
     store.remove({DatabaseName{id}.text()});
@@ -81,10 +81,12 @@ void LogStreamer::run_round(RecordTime base_time, bool insists) {
   };
   if (!admitted_ || !has_name()) {
     admitted_.reset();
+    noted_.clear();
     admitted_ = admit(store_, pager_);
     if (!has_name()) put_name(store_, *admitted_, pager_);
     if (has_end_) doubt_base();
   }
+  if (const auto yield = find_yield_ ? find_yield_() : std::nullopt) note(yield->text());
   const std::optional<Head> stored = read_head(store_);
   Reach reach;
   round_began_ = platform::now();
@@ -112,6 +114,9 @@ void LogStreamer::run_round(RecordTime base_time, bool insists) {
   write_commits(reach);
   if (head_.last.number < tap_.confirmed().commit)
     fail(Errc::busy, pager_.path(), "has given up a part of its log that was yet to be archived");
+  if (const uint64_t epoch = tap_.cluster_epoch_of(head_.last);
+      epoch != 0 && !node_settings(pager_.log().region()).has(NodeSettings::by_quorum))
+    note(ReignName{epoch, head_.last.tag}.text());
   head_.reach = by_writers_clock(reach, head_.last);
   if (is_standby) caught_up_at_ = reach.time;
   if (!news_.has_moved) head_.base_time = base_time;
@@ -121,6 +126,12 @@ void LogStreamer::run_round(RecordTime base_time, bool insists) {
   if (has_rival_) put_object(store_, OwnHeadName{admitted_.value().id, head_.writer}.text(), bytes_of(head_));
   put_object(store_, head_name, bytes_of(head_));
   stored_ = head_;
+}
+
+void LogStreamer::note(const std::string& name) {
+  if (noted_.contains(name)) return;
+  put_object(store_, name, {});
+  noted_.insert(name);
 }
 
 void LogStreamer::doubt_base() {

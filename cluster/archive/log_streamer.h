@@ -4,6 +4,8 @@
 // late it comes, and archivers need no lock. They leave the work to each other only to save space.
 #pragma once
 
+#include <set>
+
 #include "archive/histories.h"
 
 namespace wharf::archive {
@@ -17,11 +19,18 @@ RecordTime await_all_commits(const Pager& pager);
 // Whether commits get their times from another host's clock.
 bool follows_another_clock(const Pager& pager);
 
+// Where this host last gave way to another primary.
+using FindYield = std::function<std::optional<YieldName>()>;
+
 // For one thread at a time. After an Error the next round tries again.
 class LogStreamer {
  public:
-  LogStreamer(Pager& pager, Store& store, platform::Nanos interval)
-      : pager_(pager), store_(store), interval_(interval), head_{.writer = platform::random_u64()} {}
+  LogStreamer(Pager& pager, Store& store, platform::Nanos interval, FindYield find_yield = {})
+      : pager_(pager),
+        store_(store),
+        interval_(interval),
+        find_yield_(std::move(find_yield)),
+        head_{.writer = platform::random_u64()} {}
 
   struct News {
     bool has_moved = false;  // it goes on from a commit that it did not write itself, which may have no base
@@ -39,6 +48,7 @@ class LogStreamer {
   bool is_leaving_it_to_another() const { return platform::now() < leaves_until_; }
 
  private:
+  void note(const std::string& name);
   void doubt_base();
   void heed(const std::optional<Head>& stored);
   void go_on_from(const Head& stored);
@@ -51,9 +61,11 @@ class LogStreamer {
   Pager& pager_;
   Store& store_;
   platform::Nanos interval_;
+  FindYield find_yield_;
   replica::Tap tap_{pager_};
   LogWriter writer_{pager_.log().region().page_bytes()};
   std::optional<DatabaseName> admitted_;
+  std::set<std::string> noted_;  // since then
   Head head_;
   bool has_end_ = false;        // whether the head's last commit is one to go on from
   std::optional<Head> stored_;  // as last read or written

@@ -48,6 +48,14 @@ std::string DatabaseName::text() const {
   return fmt::format("{}/{}", folder, words_of(*this));
 }
 
+std::string ReignName::text() const {
+  return fmt::format("{}/{}", folder, words_of(*this));
+}
+
+std::string YieldName::text() const {
+  return fmt::format("{}/{}", folder, words_of(*this));
+}
+
 std::string PartialName::text() const {
   return fmt::format(".{}.partial", words_of(*this));
 }
@@ -72,6 +80,8 @@ template std::optional<LineageName> parse(std::string_view text);
 template std::optional<HoldName> parse(std::string_view text);
 template std::optional<OwnHeadName> parse(std::string_view text);
 template std::optional<DatabaseName> parse(std::string_view text);
+template std::optional<ReignName> parse(std::string_view text);
+template std::optional<YieldName> parse(std::string_view text);
 template std::optional<PartialName> parse(std::string_view text);
 
 }  // namespace wharf::archive

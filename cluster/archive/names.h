@@ -113,6 +113,24 @@ struct DatabaseName {
   std::string text() const;
 };
 
+// The commits with this tag were made in that epoch of a cluster whose operator names the primary.
+struct ReignName {
+  uint64_t epoch = 0;
+  uint64_t tag = 0;
+
+  static constexpr const char* folder = "reign";
+  std::string text() const;
+};
+
+// The primary whose last commit this was met the primary of a later epoch, and stepped down.
+struct YieldName {
+  uint64_t epoch = 0;
+  CommitId last;
+
+  static constexpr const char* folder = "yield";
+  std::string text() const;
+};
+
 // A file that is being written, in any folder. Its text has no folder.
 struct PartialName {
   RecordTime time = 0;

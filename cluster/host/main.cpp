@@ -12,6 +12,7 @@
 #include "host/commands.h"
 #include "host/glance.h"
 #include "host/service.h"
+#include "host/succession.h"
 #include "host/while_primary.h"
 #include "terminal.h"
 
@@ -92,6 +93,14 @@ void add_etcd_options(CLI::App& app, EtcdOptions& etcd) {
   app.add_option("--etcd-key", etcd.key_file, "That certificate's key")
       ->type_name("FILE")
       ->needs(certificate);
+}
+
+std::optional<archive::YieldName> find_yield(const std::filesystem::path& database) try {
+  const std::optional<Yield> yield = last_yield(Home(database));
+  if (!yield) return std::nullopt;
+  return archive::YieldName{yield->to_epoch, {yield->last.number, yield->last.digest}};
+} catch (const Refused&) {
+  return std::nullopt;  // only the relay's user may read its notes
 }
 
 // A new standby has no database until its first copy is whole.
@@ -206,6 +215,7 @@ void add_relay_options(CLI::App& app) {
     archiving.log_keep_bytes = options.engine.log_keep_bytes;
     archiving.base_pace.bytes_per_second = options.engine.copy_bytes_per_second;
     archiving.log = log_line;
+    archiving.find_yield = std::bind_front(find_yield, options.database);
     cli::catch_signals();
     if (key->empty()) {
       archive::Archiver archiver(archiving);

@@ -179,6 +179,7 @@ void Service::yield_to_a_later_primary() {
     throw Refused("'" + rival->from + "' has a primary of its own; demote this host, or that primary");
   if (outranks(*rival)) return;
   step_down("'" + rival->from + "' is a primary too, and may have been promoted later.");
+  if (rival->epoch > engine_.last().epoch) note_yield(home_, {engine_.last(), rival->epoch});
 }
 
 // Epochs come from clocks, which may be wrong. So a host that has just returned goes on only if it knows that it took the rival's place.

@@ -8,6 +8,7 @@ namespace {
 
 constexpr const char* epochs_file_name = "epochs";
 constexpr const char* unseated_file_name = "unseated";
+constexpr const char* yield_file_name = "yield";
 constexpr size_t epochs_max = 200;
 
 std::vector<uint64_t> noted_epochs(const Home& home) {
@@ -43,6 +44,18 @@ void note_epoch(const Home& home, uint64_t epoch) {
 
 bool has_succeeded(const Home& home, uint64_t own_epoch, uint64_t other_epoch) {
   return other_epoch < own_epoch && std::ranges::count(noted_epochs(home), other_epoch) != 0;
+}
+
+void note_yield(const Home& home, const Yield& yield) {
+  const Point& last = yield.last;
+  home.replace(yield_file_name, concat(last.epoch, " ", last.number, " ", last.digest, " ", yield.to_epoch));
+}
+
+std::optional<Yield> last_yield(const Home& home) {
+  std::istringstream words(home.read(yield_file_name).value_or(""));
+  Yield yield;
+  words >> yield.last.epoch >> yield.last.number >> yield.last.digest >> yield.to_epoch;
+  return words ? std::optional(yield) : std::nullopt;
 }
 
 void note_unseated(const Home& home, uint64_t own_epoch) {

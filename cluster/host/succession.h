@@ -15,6 +15,14 @@ void note_epoch(const Home& home, uint64_t epoch);
 // Whether this host's epoch began after that one, whatever the clocks said.
 bool has_succeeded(const Home& home, uint64_t own_epoch, uint64_t other_epoch);
 
+// This host stepped down after that commit, for the primary of a later epoch. Its archiver passes that on.
+struct Yield {
+  Point last;
+  uint64_t to_epoch = 0;
+};
+void note_yield(const Home& home, const Yield& yield);
+std::optional<Yield> last_yield(const Home& home);
+
 // A primary is *unseated* when it stops confirming alone for a quorum's sake. Its files then no longer show that it was one.
 void note_unseated(const Home& home, uint64_t own_epoch);
 bool was_unseated(const Home& home, uint64_t last_epoch);

@@ -79,6 +79,11 @@ Holds Tap::holds(const Moment& commit) {
   return commit.number < commits_.kept().number ? Holds::too_old : Holds::no;
 }
 
+uint64_t Tap::cluster_epoch_of(const Moment& commit) {
+  const std::optional<LoggedCommit> own = commits_.find(commit.number);
+  return own && own->place.digest == commit.digest && !own->is_lone ? own->place.epoch : 0;
+}
+
 void Tap::for_each_after(Moment parent, const Visit& visit) {
   commits_.for_each_after(
       parent.number, [&](const Place& place, const LoggedCommit& commit, ByteSpan record) {

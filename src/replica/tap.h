@@ -33,10 +33,11 @@ class Tap {
  public:
   explicit Tap(Pager& pager) : pager_(pager) {}
 
-  // Takes in the commits that have been confirmed. The next three answer as of this.
+  // Takes in the commits that have been confirmed. The next four answer as of this.
   void refresh();
   LogPoint confirmed() const { return confirmed_; }
   Holds holds(const Moment& commit);
+  uint64_t cluster_epoch_of(const Moment& commit);  // 0 unless it holds that, as a cluster's
   // Visits the commits after one that it holds, until that returns false. It stops early if the log has moved on.
   using Visit = std::function<bool(const Moment& commit, std::span<const ForeignEntry> entries)>;
   void for_each_after(Moment parent, const Visit& visit);

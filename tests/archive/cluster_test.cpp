@@ -59,6 +59,39 @@ TEST_F(ClusterArchive, HasTheGapThatANewStandbyLeftFilledByAHostThatKeptThoseCom
   expect_restores("latest", states.back());
 }
 
+TEST_F(ClusterArchive, TakesTheLatestCommitFromThePrimaryThatAnOldOneGaveWayTo) {
+  write(5);
+  a_.expect_command({"init", "--lagging", "--key-out", key_}, 0, "is a primary now");
+  for (Site* host : {&a_, &b_}) {
+    host->relay_options = {
+        "--join", a_.address() + "," + b_.address(), "--archive", place_, "--archive-every", "20ms"};
+    host->start();
+  }
+  workload_.await_newest(b_);
+  await_archived();
+  a_.stop();
+  b_.stop();
+  const State given_up = write();
+  database_.reset();
+  b_.expect_command({"promote", "--accept-loss"}, 0, "is the primary now");
+  path_ = b_.path();
+  const State newest = write();
+  take_base();
+  expect_command({"archive", "base", a_.path(), place_}, 0);
+  expect_command(restoring("latest"), 2, given_up.point);  // either may be a copy for a drill
+
+  b_.start();
+  a_.start();
+  a_.await_log("parted");
+  a_.await_log("archiving", 2);
+  a_.stop();
+  b_.stop();
+  expect_restores("latest", newest);
+  expect_command({"archive", "prune", place_, "--keep", "0s"}, 0, "2 histories");
+  expect_restores(given_up.point, given_up);
+  expect_restores("latest", newest);
+}
+
 TEST_F(ClusterArchive, ThatIsAnotherDatabasesStopsNoRelay) {
   const std::string other = directory_.file("other.db");
   create_small(other).table("rows");
