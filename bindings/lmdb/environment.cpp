@@ -39,7 +39,7 @@ void open(MDB_env& env, const char* path, unsigned flags, mode_t mode) {
   if ((flags & ~opening_flags) != 0) refuse(EINVAL, "a flag is unknown");
   Database database = env.files.emplace(path, flags, mode).open_database();
   // Only if need be, since opening must not wait for a writer.
-  if ((flags & MDB_RDONLY) == 0 && !is_prepared(database.snapshot())) {
+  if ((flags & MDB_RDONLY) == 0 && !is_prepared(snapshot_for_open(database))) {
     try {
       env.is_unused = prepare(database.begin_exclusive(), env.map_bytes);
     } catch (const Error& error) {
@@ -47,7 +47,7 @@ void open(MDB_env& env, const char* path, unsigned flags, mode_t mode) {
       env.awaits_preparing = true;
     }
   }
-  Snapshot snapshot = database.snapshot();
+  Snapshot snapshot = snapshot_for_open(database);
   env.handles = std::vector<Handle>(size_t{env.named_max} + unnamed_dbi + 1);
   env.handles[unnamed_dbi].open = true;
 

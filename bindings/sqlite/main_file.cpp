@@ -44,7 +44,7 @@ void MainFile::with_view(const auto& use) {
   if (snapshot_) return use(*snapshot_);
   if (level_ != SQLITE_LOCK_NONE)
     throw Error(Errc::io, path_ + ": this query's transaction could not be ended; run the query again");
-  Snapshot brief = connection_ == nullptr ? handle_.database().snapshot(Freshness::local())
+  Snapshot brief = connection_ == nullptr ? handle_.database().snapshot(Freshness::at_least(Ticket()))
                                           : handle_.database().snapshot();
   file_.open(brief);
   use(brief);

@@ -114,7 +114,7 @@ void RealEngine::tend(const Status& status) {
 
 // Pages arrive without the flags that the root needs for them. Any snapshot looks for that.
 void RealEngine::note_features() {
-  if (has_history()) (void)database_.value().snapshot();
+  if (has_history()) (void)database_.value().snapshot(Freshness::at_least(Ticket()));
 }
 
 void RealEngine::keep_log() {

@@ -20,10 +20,6 @@ A new epoch after a jump of the clock was not built. A restored guest's clocks g
 **A whole machine that is put back to before its quorum.** Its disks, with every mark, are byte for byte those of a run in which no quorum was ever made. There the database must answer with no relay and no network.
 Only another host knows better, and only the relay can ask it. An image from after the host joined the quorum answers nothing until it has caught up.
 
-**A local snapshot after a crash.** A quorum's host has synced commit *n*. In one run it hears that *n* is confirmed, shows it, and loses power. In the other it loses power before it hears, and *n* is later undone.
-The disks are the same, so it must hide *n* in both, or answer in neither. To answer in neither would leave no way to read a host that has lost its cluster, which is what local reads are for.
-The runs differ only if each confirmation is synced before anybody sees it. That record needs room in the log, which only a confirmation frees, and the spare may write none. It was not built, and an old disk would defeat it.
-
 **A standby whose last commit the primary has forgotten.** In one run the primary had that commit, and forgot its epoch on a full disk. In the other the primary's files were put back to just before it, and it forgot the epochs that followed.
 Neither the log nor the history is left to tell them apart, and in the second a copy would overwrite the only disk with a confirmed commit. So the primary refuses, and says that it does not know. Never to forget would stop erases on a full disk.
 

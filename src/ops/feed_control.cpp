@@ -158,7 +158,8 @@ void expire_feed(Database& database, Point through) {
 }
 
 FeedStatus feed_status(Database& database) {
-  const txn::Engine::WorkspacePtr snapshot = Database::State::engine_behind(database).begin_snapshot();
+  const txn::Engine::WorkspacePtr snapshot =
+      ops::look_at_feeds_ends(Database::State::engine_behind(database));
   PageReader& pages = snapshot->lane();
   if (!feed::is_enabled(pages)) return {};
   const feed::Shelf shelf = feed::Shelf::read(pages);
@@ -178,7 +179,8 @@ FeedStatus feed_status(Database& database) {
 
 // Times never fall, so it halves the range of numbers.
 Point feed_point_before(Database& database, FeedTime time) {
-  const txn::Engine::WorkspacePtr snapshot = Database::State::engine_behind(database).begin_snapshot();
+  const txn::Engine::WorkspacePtr snapshot =
+      ops::look_at_feeds_ends(Database::State::engine_behind(database));
   PageReader& pages = snapshot->lane();
   if (!feed::is_enabled(pages)) ops::fail_no_feed(pages.path());
   const auto mark_at = [&](CommitNumber number) {

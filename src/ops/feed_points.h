@@ -24,7 +24,12 @@ inline FeedTime time_of(const feed::FeedMark& mark) {
 
 // Any confirmed prefix will do, so in a cluster it needs no other node.
 inline txn::Engine::WorkspacePtr look_at_feed(txn::Engine& engine) {
-  return engine.begin_fresh(Freshness::local());
+  return engine.begin_confirmed();
+}
+
+// For where the feed starts and ends, which a follower asks first. That shows no row, so with local reads it waits for nobody.
+inline txn::Engine::WorkspacePtr look_at_feeds_ends(txn::Engine& engine) {
+  return engine.pager().options().local_reads ? look_at_feed(engine) : engine.begin_snapshot();
 }
 
 // False if the point is from before the feed's start, and Errc::invalid_argument if it is from another history. The feed

@@ -12,6 +12,19 @@ bool needs_rounds(const Region& region) {
   return awaits_relay(region) && node_settings(region).has(NodeSettings::by_quorum);
 }
 
+uint64_t take_read_ticket(NodeState& node) {
+  const uint64_t ticket = node.read_ticket.fetch_add(1) + 1;
+  Bell(node.relay_bell).ring();
+  reached("node.took_read_ticket");
+  return ticket;
+}
+
+bool may_have_shown_more(const Pager& pager) {
+  const Region& region = pager.log().region();
+  return confirmed(region).commit < region->history.certain.point().commit && needs_rounds(region) &&
+         !pager.log().is_followed() && region->node.released_ticket.load() == 0;
+}
+
 bool opens_any_files(const Pager& pager) {
   return pager.options().read_only && pager.options().local_reads;
 }
@@ -84,9 +97,7 @@ void await_latest(const Pager& pager, const Deadline& deadline) {
   if (!awaits_relay(region)) return;
   if (pager.files().lookout() != nullptr) fail_cannot_ask(pager, "the cluster which commit is the latest");
   NodeState& node = region->node;
-  const uint64_t ticket = node.read_ticket.fetch_add(1) + 1;
-  Bell(node.relay_bell).ring();
-  reached("node.took_read_ticket");
+  const uint64_t ticket = take_read_ticket(node);
   for (const Bell bell(node.readers_bell);;) {
     const uint32_t signal = bell.signal();
     if (node.released_ticket.load() >= ticket || !awaits_relay(region)) return;
@@ -99,6 +110,24 @@ void await_latest(const Pager& pager, const Deadline& deadline) {
           "and reaches the other hosts, or ask for a local read, which may be out of date");
     }
     bell.wait(signal, deadline.nap(platform::second));
+  }
+}
+
+bool ask_about_inherited_tail(const Pager& pager) {
+  if (!may_have_shown_more(pager)) return false;
+  take_read_ticket(pager.log().region()->node);
+  return true;
+}
+
+void await_inherited_tail(const Pager& pager) {
+  if (!ask_about_inherited_tail(pager)) return;
+  reached("node.awaits_inherited_tail");
+  const Bell bell(pager.log().region()->node.readers_bell);
+  for (const Deadline deadline = pager.deadline();;) {
+    const uint32_t signal = bell.signal();
+    if (!may_have_shown_more(pager)) return;
+    deadline.check(pager.path(), "this host's relay to learn whether its last commits were confirmed");
+    bell.wait(signal, deadline.nap(Deadline::poll_interval));
   }
 }
 

@@ -39,6 +39,12 @@ void pin_by_default(const Pager& pager, const Pin& pin) {
   pager.options().local_reads ? pin() : pin_latest(pager, pin);
 }
 
+// An earlier session of a quorum's host may have shown commits whose confirmation it did not live to log. That is in doubt until
+// all that the session began with is confirmed, or a round has been answered. This asks for one if so, and says whether it did.
+bool ask_about_inherited_tail(const Pager& pager);
+// For a local read, which must not go back: waits until the doubt is over, and gives Errc::busy at the timeout.
+void await_inherited_tail(const Pager& pager);
+
 // Errc::busy for an onlooker beside writers, whose commits in doubt it cannot settle.
 void check_can_settle(const Pager& pager);
 void await_at_least(Pager& pager, const Freshness& freshness);  // until a snapshot would have that commit

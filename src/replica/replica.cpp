@@ -4,6 +4,7 @@
 #include "base/scope_exit.h"
 #include "files/archive_status.h"
 #include "history/epoch_opener.h"
+#include "pager/standby.h"
 #include "replica/lookout.h"
 #include "replica/rewriter.h"
 #include "replica/wire.h"
@@ -97,6 +98,7 @@ Replica::Replica(Pager& pager, bool is_spare, BeforeGivingUp before_giving_up)
   const std::optional<Error> error = caught([&] { parts.finish_what_was_begun(); }, Errc::busy);
   if (error && !is_copying()) throw Error(*error);
   if (error) pager.errors().record("replica.undo", error->what());
+  ask_about_inherited_tail(pager);  // now, since the host may be cut off again before a reader comes
 }
 
 Replica::~Replica() {

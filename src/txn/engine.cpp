@@ -119,7 +119,7 @@ Engine::WorkspacePtr Engine::begin_latest(LogPosition at_least) {
 }
 
 // On a node that is cut off, commits in doubt stay so.
-Engine::WorkspacePtr Engine::begin_local() {
+Engine::WorkspacePtr Engine::begin_confirmed() {
   for (WorkspacePtr result = workspace();;) {
     if (awaits_relay(pager_.log().region())) {
       pager_.before_transaction();
@@ -131,14 +131,20 @@ Engine::WorkspacePtr Engine::begin_local() {
   }
 }
 
+Engine::WorkspacePtr Engine::begin_local() {
+  await_inherited_tail(pager_);
+  return begin_confirmed();
+}
+
 Engine::WorkspacePtr Engine::begin_snapshot() {
   return pager_.options().local_reads ? begin_local() : begin_latest(no_position);
 }
 
 Engine::WorkspacePtr Engine::begin_fresh(const Freshness& freshness) {
+  if (freshness.kind == Freshness::Kind::local) return begin_local();
   if (freshness.kind != Freshness::Kind::latest) {
-    if (freshness.kind != Freshness::Kind::local) await_at_least(pager_, freshness);
-    return begin_local();
+    await_at_least(pager_, freshness);
+    return begin_confirmed();
   }
   check_can_settle(pager_);
   // Where no relay confirms commits, an onlooker sees one as soon as it is in the log's file.

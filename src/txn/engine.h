@@ -27,6 +27,7 @@ class Engine {
   WorkspacePtr workspace_for_writing();  // the same, once the handle and its host take writes
   WorkspacePtr begin_snapshot();
   WorkspacePtr begin_fresh(const Freshness& freshness);
+  WorkspacePtr begin_confirmed();  // any confirmed prefix, which needs no other node
   WorkspacePtr begin_writing(bool sees_deferred);
   WorkspacePtr begin_exclusive(const ExclusiveOptions& options);
 

@@ -413,6 +413,15 @@ testOnDatabase('a wait for another process holds up neither files nor the exit',
   assert.equal(said, 'exits\n');
 });
 
+testOnDatabase(
+  'with local reads a host opens before it has heard of its last commits',
+  async ({ db, path }) => {
+    await db.close();
+    await promisify(execFile)(String(process.env.SET_ROLE), [path, 'in-doubt']);
+    await (await wharf.open(path, { localReads: true, timeout: 1000 })).close();
+  },
+);
+
 testOnDatabase('a wait for the cluster holds up neither files nor the exit', async ({ path }) => {
   const opening = `require(${JSON.stringify(packageFolder)}).open(${JSON.stringify(path)}, { timeout: 120000 })`;
   const inWorker = `${opening}; require('node:worker_threads').parentPort.postMessage('waits')`;

@@ -1,5 +1,6 @@
 """A standby with no relay, as each interface sees it."""
 
+import asyncio
 import ctypes
 import errno
 import os
@@ -11,6 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import wharf
+import wharf.aio
 from python_fixture import DatabaseTest
 
 ABSENT, OK, BUSY, NOT_PRIMARY = -1, 0, 2, 16
@@ -72,6 +74,29 @@ class StandbyTest(DatabaseTest):
             self.assertRaises(wharf.BusyError, local.snapshot, "latest")
         self.assertEqual(self.command("get", "t", "k", "--timeout", "0.05").returncode, 4)
         self.assertEqual(self.command("get", "t", "k", "--local").returncode, 0)
+
+    def test_a_host_in_doubt_refuses_local_snapshots_and_nothing_that_shows_no_row(self) -> None:
+        start = self.db.enable_feed()
+        self.put(b"k")
+        point = self.db.feed_status()["last"]
+        self.become("in-doubt")
+        self.assertRaisesRegex(wharf.BusyError, "were confirmed", self.db.snapshot, "local")
+        self.assertEqual(self.db.snapshot(at_least=point).get(self.table, b"k"), b"k")
+        self.assertEqual(len(list(self.db.feed(start))), 1)
+
+        async def last_in_feed() -> object:
+            async with await wharf.aio.open(self.path, local_reads=True, timeout=0.05) as local:
+                return local.blocking.feed_status()["last"]
+
+        self.assertEqual(asyncio.run(last_in_feed()), point)
+
+    @unittest.skipUnless(os.environ["WHARF_DROP_IN"], "the drop-in was not built")
+    def test_the_drop_in_opens_a_host_in_doubt_with_local_reads(self) -> None:
+        path = self.folder / "drop-in"
+        self.assertEqual(code_of_drop_ins_open(path), 0)
+        set_role(path, "in-doubt")
+        with unittest.mock.patch.dict(os.environ, WHARF_LOCAL_READS="1"):
+            self.assertEqual(code_of_drop_ins_open(path), 0)
 
     def test_other_threads_run_while_a_snapshot_waits_for_the_cluster(self) -> None:
         self.become("cut-off")

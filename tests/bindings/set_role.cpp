@@ -1,6 +1,7 @@
 // `set-role DB ROLE` does to a database what a relay would, for tests that have only public interfaces. The roles:
 //   standby, primary  of a cluster with no quorum
 //   cut-off           a quorum's standby
+//   in-doubt          the same, with a last commit that it does not know to be confirmed
 //   replaced          a quorum's primary that hears from nobody
 //   unheard           the same, but its readers still get their answers
 //   back              either of those, once it has undone what was not confirmed, and confirms alone
@@ -19,6 +20,7 @@ int main(int count, char** words) {
   const bool is_alone = role == "primary" || role == "back";
   const auto confirming = is_alone ? replica::Confirming::alone : replica::Confirming::by_quorum;
   relay.confirm(relay.begin_epoch(relay.last().epoch + 1, confirming).number);
+  if (role == "in-doubt") relay.begin_epoch(relay.last().epoch + 1, confirming);
   if (role == "unheard") relay.release_reads(UINT64_MAX);
   if (role == "replaced" || role == "unheard") relay.allow_writes(true);
 }

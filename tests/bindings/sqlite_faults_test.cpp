@@ -88,6 +88,12 @@ TEST_F(Faults, AHostThatIsCutOffKeepsToTheBusyTimeout) {
   EXPECT_LT(std::chrono::steady_clock::now() - began, std::chrono::seconds(20));
 }
 
+TEST_F(Faults, AnOpenDoesNotWaitToHearOfAHostsLastCommits) {
+  Child relay([&] { execl(WHARF_SET_ROLE, WHARF_SET_ROLE, dir_.file().c_str(), "in-doubt", nullptr); });
+  ASSERT_TRUE(relay.succeeds());
+  EXPECT_NO_THROW(connect(100));
+}
+
 TEST_F(Faults, AnOpenBeforeAStandbysFirstCopyCreatesNothing) {
   std::filesystem::create_directory(dir_.file(".new-relay"));
   std::ofstream(dir_.file(".new-relay/host")).flush();

@@ -251,6 +251,7 @@ TEST_F(CopiesAfterDamage, ShowNoStateThatIsOlderThanTheStandbyHadConfirmed) {
   ASSERT_EQ(standby_->last().number, copied);
 
   standby_->tend({});
+  standby_->release_reads(standby_->read_ticket());  // or readers would wait for that alone
   Database reader = open_standby_briefly();
   EXPECT_THROW((void)reader.snapshot(), Error);
   catch_up();

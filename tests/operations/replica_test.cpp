@@ -391,17 +391,20 @@ TEST_F(Nodes, TheTailStaysUnseenThroughCheckpointsClosesAndCrashes) {
   a().put_deferred("tail", "1");
   b().follow(a());
   const Place confirmed = b().relay.confirmed(), last = b().relay.last();
-  const auto expect_unseen = [&](Database db) {
-    db.checkpoint();
-    EXPECT_EQ(contents_of(db.snapshot())["t"], first_rows_);
-    EXPECT_EQ(db.snapshot().point().number, confirmed.number);
+  const auto expect_unseen = [&](Snapshot snapshot) {
+    EXPECT_EQ(snapshot.point().number, confirmed.number);
+    EXPECT_EQ(contents_of(std::move(snapshot))["t"], first_rows_);
   };
-  expect_unseen(b().db);
+  b().db.checkpoint();
+  expect_unseen(b().db.snapshot());
   b_.reset();
   for (uint64_t crashes = 1; crashes < 10; ++crashes) {  // each takes a segment, and the cap has fewer
     crash_after(b_path_, node_options(), [&](Database& db) {
-      Replica(pager_of(db)).set_log_keep_bytes(crashes << 10);
-      expect_unseen(db);
+      Replica relay(pager_of(db));
+      relay.set_log_keep_bytes(crashes << 10);
+      db.checkpoint();
+      relay.release_reads(UINT64_MAX);  // so the cluster has confirmed no more
+      expect_unseen(db.snapshot(Freshness::latest()));
     });
   }
   b_.emplace(b_path_);
@@ -409,6 +412,50 @@ TEST_F(Nodes, TheTailStaysUnseenThroughCheckpointsClosesAndCrashes) {
   EXPECT_EQ(b().relay.last(), last);
   b().lead(2);
   EXPECT_TRUE(b().rows().contains("tail"));
+}
+
+TEST_F(Nodes, ALocalSnapshotWaitsUntilTheTailOfAnEarlierSessionIsConfirmedOrARoundIsAnswered) {
+  start_quorum();
+  for (const bool is_kept : {true, false}) {
+    const CommitNumber before = b().relay.last().number;
+    a().put_deferred(is_kept ? "kept" : "unconfirmed", "1");
+    b().follow(a());
+    b_.reset();
+    if (is_kept) {
+      crash_after(b_path_, node_options(), [&](Database& db) {
+        Replica(pager_of(db)).confirm(before + 1);
+        EXPECT_EQ(db.snapshot().point().number, before + 1);
+      });
+    }
+    b_.emplace(b_path_);
+    Database hasty = Database::open(b_path_, node_options(0s));
+    EXPECT_THAT([&] { return hasty.snapshot(); },
+                testing::Throws<Error>(testing::Property(&Error::code, Errc::busy)));
+    auto rows = std::async(std::launch::async, [&] { return b().rows(); });
+    is_kept ? b().confirm_all() : b().relay.release_reads(b().relay.read_ticket());
+    EXPECT_EQ(rows.get(), (Rows{{"first", "row"}, {"kept", "1"}}));
+  }
+}
+
+TEST_F(Nodes, ATailThatFollowsTheUndoOfAnInheritedOneHoldsUpNoLocalSnapshot) {
+  start_quorum();
+  b().confirm_all();
+  a_.reset();
+  crash_after(a_path_, node_options(), [&](Database& db) {
+    Replica relay(pager_of(db));
+    relay.confirm(relay.last().number);
+    relay.allow_writes(true);
+    for (const char* key : {"1", "2", "3", "4"}) put_deferred(db, key, "undone");
+    ASSERT_TRUE(eventually([&] { return relay.durable() == relay.last().number; }));
+  });
+  a_.emplace(a_path_, node_options(1s));
+  fail_over();
+  a().confirm_all();
+  a().relay.release_reads(a().relay.read_ticket());  // no reader has asked yet
+  b().put_deferred("later", "1");
+  a().follow(b());
+  EXPECT_EQ(a().rows(), first_rows_);
+  b().confirm_all();
 }
 
 TEST_F(Nodes, ASalvageSaysIfItHasKeptCommitsThatWereNotConfirmed) {
@@ -563,7 +610,11 @@ TEST_F(Nodes, AnUndoThatWasInterruptedIsFinishedByTheNextRelay) {
   const Place fork = b().relay.last();
   a_.reset();
   stop_child_at("replica.rewrote_chunk", [&] { Node(a_path_).relay.undo_to(fork.number); })->kill();
-  EXPECT_EQ(contents_of(a_path_, node_options())["t"], first_rows_);
+  {
+    Database db = Database::open(a_path_, node_options());
+    Replica(pager_of(db), true).release_reads(UINT64_MAX);  // a spare leaves the undo as it is
+    EXPECT_EQ(contents_of(db.snapshot())["t"], first_rows_);
+  }
   a_.emplace(a_path_);
   EXPECT_EQ(a().relay.last(), fork);
   expect_same_pages();
