@@ -16,14 +16,35 @@ void add(Candidates& candidates, const Moment& commit) {
   candidates.try_emplace(id_of(commit), Landmark{commit.point(), commit.time});
 }
 
+// A commit that was dated far too early seems to stay the last until the clock is put right. That shows in an earlier
+// commit whose time lies in between.
+std::optional<Moment> earlier_commit_dated_in(Catalog& catalog, CommitId commit, Range times) {
+  std::optional<Moment> found;
+  if (times.low >= times.high) return found;
+  const auto consider = [&](const Moment& each) {
+    if (each.number < commit.number && times.has(each.time)) found = each;
+  };
+  for (const Path::Step& step : catalog.path_to(commit).steps) {
+    if (step.object->name.times.high <= times.low) continue;
+    if (const LogIndex* index = catalog.index_of(*step.object)) {
+      consider(index->header.parent);
+      std::ranges::for_each(index->commits, consider);
+    }
+  }
+  return found;
+}
+
 // The commits that were the last at a time or a position. There are several if a clock was set back, or if two copies of
 // the database were in use at once.
 Candidates last_commits_at(Catalog& catalog, bool by_time, uint64_t value) {
   const auto key_of = [&](const auto& mark) { return by_time ? mark.time : mark.position; };
   const auto covers = [&](const auto& name) { return (by_time ? name.times : name.positions).has(value); };
   Candidates found;
+  uint64_t until = 0;
   const auto consider = [&](const Moment& commit, uint64_t next_key) {
-    if (key_of(commit) != 0 && Range{key_of(commit), next_key}.has(value)) add(found, commit);
+    if (key_of(commit) == 0 || !Range{key_of(commit), next_key}.has(value)) return;
+    add(found, commit);
+    until = std::max(until, next_key);
   };
   std::vector<uint64_t> unread_tags;
   for (LogObject& log : catalog.logs()) {
@@ -56,8 +77,11 @@ Candidates last_commits_at(Catalog& catalog, bool by_time, uint64_t value) {
     return std::ranges::count(unread_tags, candidate.second.point.epoch) != std::ssize(unread_tags);
   });
   if (by_time && found.size() == 1) {
-    for (const End& end : idle_beside(catalog, found.begin()->first, value))
-      found[end.commit] = {end.point(), end.time};
+    const auto [commit, landmark] = *found.begin();
+    for (const End& end : idle_beside(catalog, commit, value)) found[end.commit] = {end.point(), end.time};
+    if (const auto earlier =
+            earlier_commit_dated_in(catalog, commit, {landmark.time + clock_error_max, until}))
+      add(found, *earlier);
   }
   return found;
 }

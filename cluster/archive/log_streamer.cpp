@@ -8,9 +8,6 @@ namespace {
 
 using replica::Holds;
 
-// A clock that falls further had jumped ahead, and never showed the times between.
-constexpr RecordTime fall_max = 24 * 60 * 60 * 1000;
-
 // Only the head says for how long its commit stayed the last, and another history is about to replace it.
 uint64_t keep_reach(Catalog& catalog, const Head& head) {
   // A commit that was dated anew did not stay the last in between.
@@ -101,8 +98,7 @@ void LogStreamer::run_round(RecordTime base_time, bool insists) {
     awaited_ = {tap_.confirmed().commit, record_time_now()};
   const bool is_standby = follows_another_clock(pager_),
              has_all = head_.last.number >= tap_.confirmed().commit;
-  if (const RecordTime now = record_time_now();
-      !is_standby && Range{now, now + fall_max}.has(head_.reach.time))
+  if (!is_standby && head_.reach.time > record_time_now())
     fallen_from_ = std::max(fallen_from_, head_.reach.time);
   // While nothing is committed, a standby may know too little of the primary's clock to keep the reach up.
   if (!is_standby && has_all && reach.time > head_.reach.time + Head::idle_gap_max) leaves_until_ = 0;
@@ -233,10 +229,15 @@ void LogStreamer::write_commits(Reach reach) {
         head_.last.time = commit.time;
         writer_.begin(head_.last);
       }
-      if (writer_.empty() && commit.time < fallen_from_) {
+      if (writer_.empty() && Range{commit.time, commit.time + clock_error_max}.has(fallen_from_)) {
         Moment late = commit;  // so that the times which came twice have both readings
         back_at = std::exchange(late.time, fallen_from_);
         return writer_.try_add(late, entries);
+      }
+      // A clock that fell further may have jumped ahead, and never shown the times between. So the parent answers for none.
+      if (writer_.empty() && Range{commit.time, fallen_from_}.has(head_.last.time)) {
+        head_.last.time = fallen_from_;
+        writer_.begin(head_.last);
       }
       if (!writer_.empty() && was_set_aside(writer_.last(), commit.time)) back_at = commit.time;
       return back_at == 0 && writer_.try_add(commit, entries);

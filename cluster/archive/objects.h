@@ -13,6 +13,9 @@ namespace wharf::archive {
 uint64_t put_object(Store& store, const std::string& name, ByteSpan body);
 std::string get_object(Store& store, const std::string& name);
 
+// A clock that is further than this from another, or from its own earlier reading, has the wrong date.
+inline constexpr RecordTime clock_error_max = 24 * 60 * 60 * 1000;
+
 // A commit was still the last that had been confirmed just before this time and this position. Either is 0 if unknown.
 struct Reach {
   RecordTime time = 0;

@@ -9,8 +9,6 @@
 namespace wharf::archive {
 namespace {
 
-constexpr RecordTime day = 24 * 60 * 60 * 1000;
-
 // Reads objects a few at a time, and tells the catalog of those that are damaged.
 class Checker {
  public:
@@ -65,14 +63,13 @@ class Pruner {
            "has an object that its disk cannot read, so nothing was pruned; verify it");
     for (const Base* base : unneeded) remove({base->name.text()});
     for (const auto& [name, head] : catalog_.heads()) {
-      if (name != head_name && !kept_ends_.contains(id_of(head.last)) && !is_recent(head.reach.time))
-        remove({name});
+      if (name != head_name && !kept_ends_.contains(id_of(head.last)) && !is_recent(head)) remove({name});
     }
     finish_removals();
     read_holds();
     remove_parts();
     for (const LogObject& log : catalog_.logs()) {
-      if (kept_logs_.contains(&log) || is_recent(log.name.times.high)) continue;
+      if (kept_logs_.contains(&log) || is_recent(log.name)) continue;
       remove_unless_held({log.name.text(), log.bytes}, [&](const HoldName& hold) {
         return log.name.last.number > hold.numbers.low && log.name.parent.number < hold.numbers.high;
       });
@@ -93,9 +90,22 @@ class Pruner {
 
  private:
   bool has_lapsed(RecordTime time) const { return time + HoldName::lifetime < now_; }
-  // A time far ahead came from a wrong clock, and would keep its object for as long as it is ahead.
-  bool is_recent(RecordTime time) const {
-    return time >= since_ && (time <= now_ + day || doubts_own_clock_);
+  // If a time is far ahead, either its clock or this one is wrong. Then only an object that was written later shows its age.
+  bool is_recent(RecordTime time, uint64_t serial) const {
+    return time >= since_ && (time <= now_ + clock_error_max || serial >= last_old_serial_);
+  }
+  bool is_recent(const auto& name) const { return is_recent(name.times.high, name.serial); }
+  bool is_recent(const Head& head) const { return is_recent(head.reach.time, head.serial); }
+
+  uint64_t find_last_old_serial() {
+    if (since_ > now_) return 0;  // this clock is behind the caller's
+    uint64_t serial = 0;
+    const auto consider = [&](const auto& object) {
+      if (object.name.times.high < since_) serial = std::max(serial, object.name.serial);
+    };
+    std::ranges::for_each(catalog_.logs(), consider);
+    std::ranges::for_each(catalog_.bases(), consider);
+    return serial;
   }
 
   // Returns the bases that nothing needs.
@@ -105,12 +115,11 @@ class Pruner {
     kept_logs_.clear();
     footings_.clear();
     const std::vector<End> ends = catalog_.ends();
-    doubts_own_clock_ = !ends.empty() && ends.back().time > now_ + day;
     std::vector<End> restorable;
     for (const End& end : ends) {
       const Path path = catalog_.path_to(end.commit);
       if (!path.bases.empty()) restorable.push_back(end);
-      if (is_recent(end.time) || reaches_into_period(path)) kept_ends_.insert(end.commit);
+      if (is_recent(end.time, end.serial) || reaches_into_period(path)) kept_ends_.insert(end.commit);
     }
     // Until the latest commit has a base, the latest that can be restored stays too.
     for (const std::vector<End>& some : {ends, restorable}) {
@@ -120,7 +129,7 @@ class Pruner {
     }
     // A copy that was put back goes on from its head, which need not be an end.
     for (const auto& [name, head] : catalog_.heads()) {
-      if (name == head_name || is_recent(head.reach.time)) kept_ends_.insert(id_of(head.last));
+      if (name == head_name || is_recent(head)) kept_ends_.insert(id_of(head.last));
     }
     for (const CommitId end : kept_ends_) keep_way_to(end);
 
@@ -134,10 +143,8 @@ class Pruner {
 
   // If a clock was set back, its end need not have its latest time.
   bool reaches_into_period(const Path& path) const {
-    return std::ranges::any_of(path.steps,
-                               [&](const auto& step) { return is_recent(step.object->name.times.high); }) ||
-           std::ranges::any_of(path.bases,
-                               [&](const Base* base) { return is_recent(base->name.times.high); });
+    return std::ranges::any_of(path.steps, [&](const auto& step) { return is_recent(step.object->name); }) ||
+           std::ranges::any_of(path.bases, [&](const Base* base) { return is_recent(base->name); });
   }
 
   void keep_way_to(CommitId last) {
@@ -148,14 +155,14 @@ class Pruner {
     const bool has_footing = later != path.bases.begin();
     const CommitNumber first = has_footing ? footings_.emplace_back(later[-1])->name.commit.number : 0;
     for (const Base& base : catalog_.bases()) {
-      const bool is_wanted = !has_footing || &base == later[-1] || base.name.commit.number > first ||
-                             is_recent(base.name.times.high);
+      const bool is_wanted =
+          !has_footing || &base == later[-1] || base.name.commit.number > first || is_recent(base.name);
       if (is_wanted && catalog_.is_on(path, base.name.commit)) kept_bases_.insert(base.name.id);
     }
     for (const Path::Step& step : path.steps_after(first)) kept_logs_.insert(step.object);
     // The log is not read, so another archiver's object of the same commits may be the only sound one.
     for (const LogObject& log : catalog_.logs()) {
-      if (kept_logs_.contains(&log) || is_recent(log.name.times.high)) continue;
+      if (kept_logs_.contains(&log) || is_recent(log.name)) continue;
       if (log.name.last.number > first && log.name.parent.number < last.number &&
           (catalog_.is_on(path, log.name.last) || catalog_.is_on(path, log.name.parent)))
         kept_logs_.insert(&log);
@@ -163,11 +170,12 @@ class Pruner {
   }
 
   CommitNumber last_commit_before_period(const Path& path) {
-    const auto step = std::ranges::find_if(
-        path.steps, [&](const auto& each) { return is_recent(each.object->name.times.high); });
+    const auto step =
+        std::ranges::find_if(path.steps, [&](const auto& each) { return is_recent(each.object->name); });
     if (step == path.steps.end()) return path.last.number;
     CommitNumber number = step->numbers.low;
-    if (const LogIndex* index = catalog_.index_of(*step->object)) {
+    if (const LogIndex* index = catalog_.index_of(*step->object);
+        index != nullptr && index->header.parent.time < since_) {
       for (auto commit = index->commits.begin(); commit != index->commits.end() && commit->time < since_;
            ++commit)
         number = commit->number;
@@ -234,7 +242,7 @@ class Pruner {
   const RecordTime now_ = record_time_now();
   const uint64_t failed_reads_ = store_.failed_reads();
   Catalog catalog_{store_};
-  bool doubts_own_clock_ = false;
+  const uint64_t last_old_serial_ = find_last_old_serial();
   std::set<CommitId> kept_ends_;
   std::vector<Base*> footings_;  // of each history that stays, the last base before the period
   std::set<uint64_t> kept_bases_;

@@ -113,5 +113,76 @@ TEST_F(Pruning, ARestoreGoesThroughACompactionAndTheStartOfAFeed) {
   EXPECT_EQ(expect_command({"feed", "read", restored_}, 0), expect_command({"feed", "read", path_}, 0));
 }
 
+TEST_F(Archive, KeepsAnIdleTimeFromBeforeTheClockWasSetFarBack) {
+  const State idle = write();
+  take_base();
+  const std::unique_ptr<Store> store = open_store({place_});
+  Head head = read_head(*store).value();
+  head.last.time += clock_error_max / 2;
+  head.reach.time += clock_error_max * 30;
+  put_object(*store, head_name, bytes_of(head));
+  for (int round = 0; round < 2; ++round) {
+    write();
+    take_base();
+  }
+  prune(*store, head.reach.time - clock_error_max, false);
+  expect_restores(idle.point, idle);
+}
+
+// The true time is a month after this clock's, which the last two commits have.
+class ClockThatIsBehind : public Archive {
+ protected:
+  ClockThatIsBehind() {
+    write();
+    take_base();
+    store_ = open_store({place_});
+    BaseName base = Catalog(*store_).bases().front().name;
+    const std::string manifest = get_object(*store_, base.text());
+    last_ = base.moment();
+    serial_ = read_head(*store_).value().serial;
+    for (const RecordTime time : {true_time_, true_time_ + 10, wrong_time_}) commit_at(time);
+    base.serial = serial_;
+    base.commit = id_of(last_);
+    base.times = {wrong_time_, wrong_time_};
+    put_object(*store_, base.text(), manifest);
+    commit_at(wrong_time_ + 10);
+  }
+
+  void commit_at(RecordTime time) {
+    LogWriter writer(4096);
+    writer.begin(last_);
+    last_ = {last_.number + 1, last_.digest + 1, last_.tag, time};
+    EXPECT_TRUE(writer.try_add(last_, {}));
+    writer.put(*store_, ++serial_, {}, 0);
+  }
+
+  static constexpr RecordTime day = 24 * 3600 * 1000;
+  const RecordTime wrong_time_ = record_time_now() - 1000, true_time_ = wrong_time_ + 30 * day;
+  std::unique_ptr<Store> store_;
+  Moment last_;
+  uint64_t serial_ = 0;
+};
+
+TEST_F(ClockThatIsBehind, PrunesWhatSeemsFarAheadOnlyOnceThePeriodHasPassed) {
+  EXPECT_EQ(prune(*store_, wrong_time_ - 7 * day, false).objects, 0U);
+  prune(*store_, record_time_now(), false);
+  EXPECT_EQ(files_in("log").size(), 1U);
+}
+
+TEST_F(ClockThatIsBehind, LetsNoCommitAnswerAloneForTheTimesThatItSkipsWhenPutRight) {
+  commit_at(true_time_ + 30);
+  commit_at(true_time_ + 50);
+  for (const RecordTime time : {true_time_ - day, true_time_ + 20}) {
+    Catalog catalog(*store_);
+    EXPECT_THAT(
+        [&] {
+          find_goal(catalog, {Goal::Kind::time, time});
+        },
+        testing::ThrowsMessage<Error>(HasSubstr("a clock was set back")));
+  }
+  Catalog catalog(*store_);
+  EXPECT_EQ(find_goal(catalog, {Goal::Kind::time, true_time_ + 40}).commit.number, last_.number - 1);
+}
+
 }  // namespace
 }  // namespace wharf::archive::test
