@@ -8,6 +8,14 @@ A tester, which is a model, found this in 0.7.0. After `wharf compact`, `archive
 
 **Test.** `BackupOrder.ASpareEndsOnlyWithACommit`, which fails without the fix.
 
-**Cost.** None. A spare that crashed must be opened and closed first.
+**Cost.** None.
 
-**Still open.** `archive base` leaves the file marked as in use, with its log, so its header cannot show that nothing was committed. A restore would have to recover that log first. The script is `operator/archived-base-ends-a-spare`.
+## After `archive base`
+
+That leaves the file marked as in use, with its log, so its header shows only the commits of earlier sessions.
+
+**Fix.** The restore reads the root page from the files as a salvage would, and changes nothing. Each session's first commit stamps that page. The file is a spare if the stamp is no later than its backup, and the reading met no doubt.
+
+**Test.** `Copies.ASpareThatGaveABaseEndsOnlyWithACommit`, seen to fail without the fix.
+
+**Cost.** A restore over a restored file that needs its log, and whose header shows no commit, reads that log up to three times. With no log, it reads the whole file. Each increment gives the spare a new identity, so an archive that the spare began refuses it afterwards.

@@ -18,24 +18,35 @@ namespace {
 
 using platform::File;
 
-// What the header of either format says about the file that a restore would replace.
+// What is known of the file that a restore would replace, in either format.
 struct Target {
   uint64_t database_id;
   bool ever_used;
   LogPosition horizon;
   std::optional<Origin> origin{};  // if it came from a restore
   CommitNumber last_commit = 0;
-  std::optional<LogPosition> last_commit_at{};  // if the file is closed, and on its own
+  bool is_unwritten = false;  // since that restore, though it may have been used
 
-  // Its own commits lie far past the backup that it came from.
-  bool is_standby() const {
-    return origin && (!ever_used || (last_commit_at && *last_commit_at <= LogPosition{origin->position}));
-  }
+  bool is_standby() const { return origin && (!ever_used || is_unwritten); }
   bool descends_from(uint64_t id) const { return database_id == id || (origin && origin->database_id == id); }
   bool is_standby_of(const BackupHeader& backup) const {
     return is_standby() && descends_from(backup.database_id);
   }
 };
+
+// A restored database's own commits lie far past its backup. If it needs its log, the header shows only those of
+// earlier sessions, but each session's first commit stamps the root page.
+bool is_unwritten(const File& file, const FileHeader& header, LogPosition backup) {
+  if (header.winner().history_end.position > backup) return false;
+  if (!header.needs_log()) return (header.closed.features & node_feature) == 0;
+  bool is_as_restored = false;
+  unrecorded("it then counts as written", [&] {
+    const std::unique_ptr<RawPages> pages = RawPages::open(file);
+    is_as_restored = pages->reader().read(tree::root_page).stamp() <= backup && pages->doubts().empty() &&
+                     pages->stale_reads() == 0;
+  });
+  return is_as_restored;
+}
 
 // Nullopt for anything but a database with a sound header.
 std::optional<Target> read_target(const File& file) {
@@ -47,18 +58,13 @@ std::optional<Target> read_target(const File& file) {
     } else if (const std::optional<FileHeader> header = read_file_header(file)) {
       const uint64_t id = header->identity.database_id;
       target = {id, header->in_use.number != 0, header->closed.horizon, read_origin(file, id),
-                header->closed.history_end.commit};
-      if (!header->needs_log() && (header->closed.features & node_feature) == 0)
-        target->last_commit_at = header->closed.history_end.position;
+                header->winner().history_end.commit};
+      if (target->origin)
+        target->is_unwritten = is_unwritten(file, *header, LogPosition{target->origin->position});
     }
   };
   caught(read, Errc::corrupt, Errc::incompatible, Errc::io);
   return target;
-}
-
-bool is_standby_of(const File& file, const BackupHeader& backup) {
-  const std::optional<Target> target = read_target(file);
-  return target && target->is_standby_of(backup);
 }
 
 // Why the file must not be replaced by that backup unasked, or null. A copy that is put back uses its
@@ -84,7 +90,8 @@ class Restore {
   Restore(const std::filesystem::path& target, const RestoreOptions& options,
           std::vector<const File*> sources = {})
       : target_(target, options, std::move(sources), [this](const File& file) {
-          return objection_to_replacing(file, last_, chain_.lacks_standbys_commits() ? 0 : standby_id_);
+          return objection_to_replacing(
+              file, last_, standby_ && !chain_.lacks_standbys_commits() ? standby_->database_id : 0);
         }) {
     if (target_.old()) chain_ = BackupChain(target_as_standby(*target_.old()));
   }
@@ -109,11 +116,11 @@ class Restore {
   std::optional<BackupChain::Standby> target_as_standby(const File& old) {
     const std::optional<Target> target = read_target(old);
     if (!target || !target->is_standby()) return std::nullopt;
-    standby_ = RawPages::open(old);
-    standby_id_ = target->database_id;
+    standby_ = target;
+    standbys_pages_ = RawPages::open(old);
     Point last{0, target->last_commit};
-    caught([&] { last.epoch = tree::read_root_record(standby_->reader()).epoch_tag; }, Errc::corrupt);
-    return BackupChain::Standby{target->origin.value(), last, &standby_->reader()};
+    caught([&] { last.epoch = tree::read_root_record(standbys_pages_->reader()).epoch_tag; }, Errc::corrupt);
+    return BackupChain::Standby{target->origin.value(), last, &standbys_pages_->reader()};
   }
 
   void apply(BackupReader& reader) {
@@ -121,7 +128,7 @@ class Restore {
     last_ = reader.header();
     if (!target_.has_begun()) {
       // Before the target's users get any rows. Only a standby's objection can be met by a later increment.
-      if (const auto& old = target_.old(); old && !is_standby_of(*old, last_))
+      if (const auto& old = target_.old(); old && !(standby_ && standby_->is_standby_of(last_)))
         target_.check_replaceable(*old);
       target_.begin({last_.page_bytes, last_.segment_bytes});
     }
@@ -131,8 +138,8 @@ class Restore {
   }
 
   RestoreTarget target_;
-  std::unique_ptr<RawPages> standby_;
-  uint64_t standby_id_ = 0;
+  std::optional<Target> standby_;
+  std::unique_ptr<RawPages> standbys_pages_;
   BackupChain chain_;
   BackupHeader last_{};
   BackupInfo info_;

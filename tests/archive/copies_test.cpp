@@ -368,6 +368,26 @@ TEST_F(Copies, ABackupOfAnUndoneHistoryDoesNotReplaceWhatWasRestored) {
   expect_command({"restore", restored_, directory_.file("undone.bak")}, 2, "ask to replace");
 }
 
+TEST_F(Copies, ASpareThatGaveABaseEndsOnlyWithACommit) {
+  const std::string full = directory_.file("full"), next = directory_.file("next");
+  write();
+  const uint64_t since = backup(database(), full).next_since;
+  const State last = write();
+  backup(database(), next, {.since = since});
+  for (const std::string name : {"spare", "written", "written and checkpointed", "written, log lost"}) {
+    use(directory_.file(name));
+    expect_command({"restore", path_, full}, 0);
+    take_base();
+    if (name != "spare") expect_command({"put", path_, "own", "key", "value"}, 0);
+    if (name.ends_with("checkpointed")) expect_command({"checkpoint", path_}, 0);
+    if (name.ends_with("lost")) fs::remove(path_ + "-commits");
+    expect_command({"restore", path_, next}, name == "spare" ? 0 : 2);
+    fs::remove_all(place_);
+  }
+  use(directory_.file("spare"));
+  EXPECT_EQ(State(database()).rows, last.rows);
+}
+
 TEST_F(Archive, RefusesAnIdleTimeThatCameTwice) {
   write();
   take_base();
