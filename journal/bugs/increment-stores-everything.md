@@ -27,3 +27,15 @@ The README admitted it, and a fixer, which is a model, reproduced it: an increme
 - **Cost:** such a backup walks the dropped table twice.
 - **Test:** `Backup.AnUnfinishedDropCosts*`. `BackupWithNoCommit.IsNotTakenForTheStart*` needs a backup that asks for every page, and now gets it from a killed large transaction in place of a killed drop. Its assertions are the same.
 - **Left:** a backup that had to merge a committed large transaction by itself still asks for every page, since the database may go on using the table's old pages that it changed.
+
+## Open: after a killed merge, and after a host's restart
+
+A fixer, which is a model, weighed these cures and built none, since none could be shown to leave out no page. The scripts are `operator/increment-after-a-killed-merge-stores-everything` and `standbys/increment-after-a-restart-stores-everything`.
+
+| cure | why not |
+|---|---|
+| After a merge, ask for the changes since the oldest page that the backup changed | That is as old as the table, so every younger table is stored too |
+| Count on the real merge to change the same pages | Its steps are cut elsewhere and mixed with other commits, so it may join other neighbours, and use other pages of the free list |
+| Tell the increment which pages the base changed | It is given only one number, and that interface is fixed |
+| After a restart, accept a token of the session that the salt names as its parent | The files may be a copy from earlier in that session. Their end would show that, but a node's close moves it, and it was not shown that it never passes a skip under the old tag. It would also last for only one restart |
+| Keep a host's ended sessions in a list that is not replicated | This looks sound, if the list is in the main file and every copy that is installed clears it. That is a change of format |

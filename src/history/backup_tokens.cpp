@@ -49,6 +49,10 @@ std::optional<BackupBase> find_backup_base(const Epoch& epoch, uint64_t database
   return BackupBase{earliest, earliest - std::min(bytes_in_reach(reach), number_of(earliest)), true};
 }
 
+LogPosition past_backups_up_to(LogPosition end) {
+  return end + step_bytes;
+}
+
 // Should two epochs match, it takes the older, which only makes the increment larger.
 std::optional<BackupBase> find_backup_base(const History& history, uint64_t database_id, uint64_t token) {
   std::optional<BackupBase> base;
@@ -56,10 +60,11 @@ std::optional<BackupBase> find_backup_base(const History& history, uint64_t data
   // about the stamps in these files. An epoch that is missing from the list may have been a cluster's too.
   bool has_own_positions = true;
   std::optional<CommitNumber> next_first;
-  history.search([&](const Epoch& epoch) {
+  history.search([&](Epoch epoch) {
     if (epoch.begin == no_position || next_first.value_or(epoch.last + 1) != epoch.last + 1)
       has_own_positions = false;
     next_first = epoch.first;
+    if (!has_own_positions && epoch.begin == epoch.end) epoch.begin = no_position;
     if (const std::optional<BackupBase> found = find_backup_base(epoch, database_id, token))
       base = {found->taken_at, has_own_positions ? found->changes_from : no_position, has_own_positions};
     return false;

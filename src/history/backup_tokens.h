@@ -29,6 +29,9 @@ constexpr uint64_t backup_token_seed(uint64_t database_id, bool lacks_feed) {
 uint64_t backup_token(const Epoch& epoch, uint64_t database_id, LogPosition snapshot,
                       LogPosition changes_from);
 std::optional<BackupBase> find_backup_base(const Epoch& epoch, uint64_t database_id, uint64_t token);
+// An epoch that a cluster ends is listed with this as both its beginning and its end. With its true span, release 0.6 would
+// place backups in it, and compare their positions with another host's stamps.
+LogPosition past_backups_up_to(LogPosition end);
 // Nullopt unless the history is known to hold that backup.
 std::optional<BackupBase> find_backup_base(const History& history, uint64_t database_id, uint64_t token);
 

@@ -1,7 +1,7 @@
 #include "history/epoch_opener.h"
 
 #include "base/hooks.h"
-#include "history/history.h"
+#include "history/backup_tokens.h"
 #include "shared/node.h"
 
 namespace wharf {
@@ -16,7 +16,11 @@ void EpochOpener::finish_build(Committer& committer) {
   const Epoch own =
       is_of_cluster(region) ? Epoch{tag_, region->log.indexed.point().commit + 1} : history.own_epoch();
   Epoch ended = history.epoch_of(own.first - 1);
-  if (is_of_cluster(region)) ended.begin = no_position;
+  if (is_of_cluster(region)) {
+    const bool was_lone = ended.begin != no_position || ended.first == 0;
+    const LogPoint end = end_of_history(region->history.inherited.point(), region->log.indexed.point());
+    ended.begin = ended.end = was_lone ? past_backups_up_to(end.position) : no_position;
+  }
   tree::set_newest_epoch(draft, own);
   if (lacked_room_ != 0 || failed_reads_ == tries_max) reached("history.forgets");
   if (lacked_room_ == tries_max || failed_reads_ == tries_max) return;

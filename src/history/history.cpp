@@ -54,11 +54,12 @@ bool History::has_forgotten_any() const {
 
 Finding History::found_in(const Epoch& epoch, CommitNumber commit) const {
   const Point point{epoch.tag, commit};
+  const LogPoint reached = confirmed(region_);
   if (epoch.tag != region_->history.epoch.load()) {
     if (commit > region_->history.certain.point().commit) return {Fate::unknown};
-    return {Fate::confirmed, epoch.end, epoch.end, point};
+    const LogPosition end = std::min(epoch.end, reached.position);  // the list may have another host's
+    return {Fate::confirmed, end, end, point};
   }
-  const LogPoint reached = confirmed(region_);
   if (commit > reached.commit) return {Fate::pending, reached.position + 1, epoch.end, point};
   return {Fate::confirmed, reached.position, reached.position, point};
 }

@@ -120,6 +120,38 @@ TEST_F(BackupOrder, AnIncrementOnAnotherHostsBackupFromBeforeTheClusterHasEveryC
   back_up("b", "increment", {.since = full.next_since});
   restore({file("full"), file("increment")}, file("restored"));
   EXPECT_EQ(day_in("restored"), "new");
+
+  const Database b = open("b");
+  const Pager::LanePtr lane = pager_of(b).lane();
+  const LogPosition now = lane->pin(Start::durable);
+  EXPECT_LE(History(pager_of(b).log().region(), *lane).find(full.point).latest, now);
+}
+
+TEST_F(BackupOrder, AChainGoesOnAfterATimeInAClusterButNotFromAnOlderCopy) {
+  put_rows(open("a"), "t", numbered_rows(200, 100));
+  BackupInfo full;
+  {
+    Database a = open("a");
+    put_rows(a, "t", {{"day", "early"}});
+    for (const std::string suffix : {"", "-commits"})
+      fs::copy_file(file("a" + suffix), file("older" + suffix));
+    put_rows(a, "t", {{"day", "backed up"}});
+    full = backup(a, file("full"));
+    put_rows(a, "t", {{"day", "late"}});
+  }
+  for (const std::string name : {"a", "older"}) {
+    const Database database = open(name);
+    replica::Replica relay(pager_of(database));
+    relay.begin_epoch(1, replica::Confirming::alone);
+    relay.leave();
+  }
+  for (const std::string name : {"a", "older"}) set_day(name, "alone again");
+  EXPECT_THAT([&] { back_up("older", "next", {.since = full.next_since}); },
+              FailsWith(Errc::invalid_argument, "older copy"));
+  EXPECT_GE(back_up("a", "next", {.since = full.next_since}).pages, full.pages);
+  restore({file("full")}, file("spare"));
+  restore({file("next")}, file("spare"));
+  EXPECT_EQ(day_in("spare"), "alone again");
 }
 
 TEST_F(BackupOrder, AHostsIncrementOfEveryPageReplacesASpareOnlyIfItHasItsCommits) {
