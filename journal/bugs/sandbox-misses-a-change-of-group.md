@@ -43,8 +43,31 @@ The same tester found two more faults of the refusal:
 **Tests.** `PlantedInASandbox.NoCommitGoesTo*` and `PlantedInASandbox.ARecoveryKeepsSuchALog`.
 
 **Cost.** A container that reaches a database through an unmapped group, or beside unmapped users in its access list, cannot commit in a session that another user began. The opposite order already shut those users out.
-The same goes for a log that is kept for an archive, and for a container's real id 65534, which only its root can tell from an unmapped one.
-Network and FUSE mounts, which need an option, are not checked: they may show one unmapped owner for every file, so that no commit would ever pass.
+The same goes for a log that is kept for an archive.
+
+## Network and FUSE mounts
+
+0.7.1 did not check them, since they may show one unmapped owner for every file. That left the leak there.
+
+**Fix.** They are checked like any other. A made-up owner still passes if the server lets the process write a log that only its owner may write.
+
+**Test.** `PlantedInASandbox.NoCommitGoesToSuchALogOnAFuseMount`, which fails without the fix. On a real `bindfs`, 0.7.1 commits to a teammate's log and this does not. Sandboxes still commit on `bindfs --force-user`, and on `rclone mount` with an unmapped owner and mode 600. No ordinary test has a made-up owner.
+
+**Cost.** A mount with a fixed mode that gives an unmapped group more than everyone takes no commit from that namespace.
+
+## A container's real id 65534
+
+| fault | found by | fix | test in `PlantedInAContainer` |
+|---|---|---|---|
+| 0.7.1 refused commits through the real group 65534 | a tester, which is a model | If only its group can let a process write a file, the kernel's answer shows that it is in that group. If it has one group that shows as 65534, both files therefore have that one | `TheRealNobodyCommits*` |
+| After its first commit, root there missed a `chgrp` from that group to an unmapped one, so the old group read its rows | the fixer, a model too | That answer is part of the digest that each flush compares | `RootNotices*` |
+| The real user 65534 took a log that had been given to an unmapped user for its own | a model, by reading | The check asks the kernel, as the open does | `TheRealNobodyBecomesAGuest*` |
+
+Each test fails without its fix. **Cost.** Two calls of `access` for each look at the rights of files whose group shows as 65534.
+
+**Left.** A process whose own group and a supplementary one both show as 65534, as `initgroups` leaves `nobody` (`rights/nobody-with-its-group-listed-twice-is-refused`). The second may be the same group, or an unmapped one that the main file has been given to.
+`statx`, `getgroups` and `access` answer alike in both cases, and in the second a commit leaks (`OneWhoHasTwoGroupsThatLookAlikeIsRefused`). Of 108 pairings of owners, first openers and joiners, 0.7.1 refused 12 for unmapped ids, and this refuses 4, all of that kind.
+The main file's owner, or a user whom its access list names, can write it in any group, and so cannot tell either.
 
 ## Why a set-group-id directory cannot help
 

@@ -36,8 +36,7 @@ void FileChecks::before_ordering(bool has_rows) {
   if (last != period || region_->marks.has_guest.load() != 0 || region_->marks.files_in_doubt.load() != 0) {
     const FileSet::Statuses statuses = files_.check_names();
     // A process can change its user, and root can give the log away.
-    if (region_->marks.has_guest.load() == 0 && statuses.log.owner != platform::own_user())
-      region_->marks.has_guest.store(1);
+    if (region_->marks.has_guest.load() == 0 && !files_.side().owns_log()) region_->marks.has_guest.store(1);
     check_rights(statuses, has_rows);
   } else if (region_->log.head.key() <= region_->flush.durable.load() && !is_busy()) {
     files_.check_names();
@@ -63,8 +62,8 @@ void FileChecks::after_flush() {
 // may have been widened, followed and narrowed again since the last look.
 uint64_t FileChecks::digest_of_rights(const FileSet::Statuses& statuses) const {
   const auto& [main, log] = statuses;
-  const std::array parts = {main.rights, files_.main().access_list_digest(main), log.rights,
-                            files_.side().log().access_list_digest(log)};
+  const std::array parts = {main.rights, files_.main().hidden_rights_digest(main), log.rights,
+                            files_.side().log().hidden_rights_digest(log)};
   return checksum(bytes_of(parts));
 }
 

@@ -15,6 +15,7 @@
 #include <fstream>
 
 #include "attach/membership.h"
+#include "base/fail.h"
 #include "files/log_file.h"
 #include "operations/fixture.h"
 #include "platform/call_filter.h"
@@ -221,8 +222,9 @@ class PlantedInASandbox : public Planted {
                            uid_t first_opener = alice) const {
     const auto service = holder(first_opener);
     Child sandbox([&] {
-      ASSERT_TRUE(try_enter());
-      const Database database = open();
+      ASSERT_TRUE(enter_());
+      calls.file_system_type = file_system_inside_;
+      const Database database = open_anywhere();
       raise(SIGSTOP);
       inside(database);
     });
@@ -234,6 +236,14 @@ class PlantedInASandbox : public Planted {
     EXPECT_TRUE(sandbox.succeeds());
     return Child([&] { become(bob), _exit(access(log_.c_str(), R_OK)); }).succeeds();
   }
+  Database open_anywhere() const {
+    Options options = tiny_options();
+    options.allow_network_file_system = file_system_inside_ != 0;
+    return Database::open(path_, options);
+  }
+
+  std::function<bool()> enter_ = [] { return try_enter(); };
+  uint32_t file_system_inside_ = 0;
 };
 
 TEST_F(PlantedInASandbox, ACommitAfterAChangeOfGroupIsClosedToTheOldGroup) {
@@ -249,6 +259,86 @@ void expect_to_read_but_not_commit(const Database& database) {
 TEST_F(PlantedInASandbox, NoCommitGoesToATeammatesLogThatIsOpenToAnUnmappedGroup) {
   bob_reads_log_after([&] { give(path_, alice, eve, 0660); }, expect_to_read_but_not_commit, bob);
   EXPECT_EQ(read_file(log_).find("a secret"), std::string::npos);
+}
+
+TEST_F(PlantedInASandbox, NoCommitGoesToSuchALogOnAFuseMount) {
+  file_system_inside_ = 0x65735546;
+  bob_reads_log_after([&] { give(path_, alice, eve, 0660); }, expect_to_read_but_not_commit, bob);
+  EXPECT_EQ(read_file(log_).find("a secret"), std::string::npos);
+}
+
+// It maps root, Alice and the id that unmapped ones show as. That group shares her database.
+class PlantedInAContainer : public PlantedInASandbox {
+ protected:
+  static constexpr uid_t nobody = 65534;
+
+  void run_as(uid_t user, const std::vector<gid_t>& groups = {}) {
+    give(path_, alice, nobody, 0660);
+    enter_ = [=] {
+      const Shared<std::atomic<bool>> is_inside;
+      Child mapper([&] {
+        ASSERT_TRUE(eventually([&] { return is_inside->load(); }));
+        for (const char* map : {"/uid_map", "/gid_map"})
+          std::ofstream(concat("/proc/", getppid(), map)) << "0 0 1\n4001 4001 1\n65534 65534 1\n";
+      });
+      *is_inside = setgroups(groups.size(), groups.data()) == 0 && unshare(CLONE_NEWUSER) == 0;
+      return mapper.succeeds() && setgid(user) == 0 && setuid(user) == 0;
+    };
+  }
+  // With a commit before the change, so that the handle has found the rights in order.
+  void expect_change_of_group_to_be_noticed() {
+    const auto service = holder(0);
+    Child inside([&] {
+      ASSERT_TRUE(enter_());
+      const Database database = open();
+      commit(database);
+      raise(SIGSTOP);
+      std::ignore = caught([&] { put_rows(database, "t", {{"key", "a secret"}}); }, Errc::read_only);
+    });
+    ASSERT_TRUE(inside.stops());
+    kill(service->id(), SIGSTOP);
+    ASSERT_TRUE(service->stops());
+    give(path_, alice, eve, 0660);
+    inside.resume();
+    EXPECT_TRUE(inside.succeeds());
+    as(nobody, [&] {
+      EXPECT_TRUE(access(log_.c_str(), R_OK) != 0 || read_file(log_).find("a secret") == std::string::npos);
+    });
+  }
+};
+
+TEST_F(PlantedInAContainer, TheRealNobodyCommitsThroughItsGroupUntilThatChanges) {
+  run_as(nobody);
+  expect_change_of_group_to_be_noticed();
+}
+
+TEST_F(PlantedInAContainer, RootNoticesAChangeFromThatGroupToAnUnmappedOne) {
+  run_as(0);
+  expect_change_of_group_to_be_noticed();
+}
+
+TEST_F(PlantedInAContainer, OneWhoHasTwoGroupsThatLookAlikeIsRefused) {
+  run_as(nobody, {team});
+  bob_reads_log_after([&] { give(path_, alice, team, 0660); }, expect_to_read_but_not_commit, 0);
+}
+
+TEST_F(PlantedInAContainer, TheRealNobodyBecomesAGuestOnceItsLogIsAnUnmappedUsers) {
+  run_as(nobody);
+  give(path_, nobody, alice, 0666);
+  Child inside([&] {
+    ASSERT_TRUE(enter_());
+    const Database database = open();
+    const Pager pager(path_, {});
+    const auto& marks = pager.log().region()->marks;
+    EXPECT_EQ(marks.has_guest.load(), 0U);
+    raise(SIGSTOP);
+    commit(database);
+    EXPECT_NE(marks.has_guest.load(), 0U);
+  });
+  ASSERT_TRUE(inside.stops());
+  for (const std::string& file : {path_, log_}) give(file, bob, alice, 0666);
+  inside.resume();
+  EXPECT_TRUE(inside.succeeds());
 }
 
 // The log's unmapped owner shows as that same id. Only a period's first commit looks at the rights unless a guest is known.

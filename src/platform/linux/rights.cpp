@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <linux/posix_acl.h>
 #include <linux/posix_acl_xattr.h>
+#include <linux/securebits.h>
 #include <sched.h>
 #include <sys/prctl.h>
 #include <sys/stat.h>
@@ -139,6 +140,10 @@ bool maps_every_id(const char* map_path) {
   return start_of_proc_file(map_path).ends_with(" 4294967295\n");
 }
 
+bool may_be_unmapped_group(uint32_t gid) {
+  return gid == overflow_id && !maps_every_id("/proc/self/gid_map");
+}
+
 bool is_our_group(uint32_t gid) {
   return gid == getegid() || group_member(gid) != 0;
 }
@@ -151,12 +156,39 @@ bool owner_is_mapped(int file, uint32_t owner) {
   return fcntl(file, F_SETFL, flags | O_NOATIME) == 0 && fcntl(file, F_SETFL, flags) == 0;
 }
 
-// Likewise it lets root write a file that no entry opens to root only if the file's group is mapped too.
+// By the real user and group. It sets errno.
+bool may_write(int file) {
+  return access(concat("/proc/self/fd/", file).c_str(), W_OK) == 0;
+}
+
+// The kernel lets root write a file that no entry opens to root only if the file's group is mapped too.
 bool group_is_mapped(int file, const Rights& rights) {
-  if (rights.gid != overflow_id || maps_every_id("/proc/self/gid_map")) return true;
+  if (!may_be_unmapped_group(rights.gid)) return true;
   return getuid() == 0 && rights.uid != 0 && !is_our_group(overflow_id) && rights.list.size() == 3 &&
-         (rights.list.at(others) & ACL_WRITE) == 0 &&
-         access(concat("/proc/self/fd/", file).c_str(), W_OK) == 0;
+         (rights.list.at(others) & ACL_WRITE) == 0 && may_write(file);
+}
+
+// Whether we may write the file, which nothing but being in its group would allow.
+bool is_in_group_of(int file, const Rights& rights) {
+  const uint32_t us = getuid();
+  const auto may_let_us_write = [&](const auto& entry) {
+    const auto [tag, id] = entry.first;
+    if ((entry.second & ACL_WRITE) == 0 || tag == ACL_GROUP_OBJ) return false;
+    if (tag == ACL_USER_OBJ) return rights.uid == us;
+    return tag == ACL_OTHER || id == no_id ||
+           (tag == ACL_USER ? id == us : id == getgid() || is_our_group(id));
+  };
+  const bool capabilities_count = us == 0 || (prctl(PR_GET_SECUREBITS) & SECBIT_NO_SETUID_FIXUP) != 0;
+  return !capabilities_count && rights.is_list_known && std::ranges::none_of(rights.list, may_let_us_write) &&
+         may_write(file);
+}
+
+// Then all files that show the overflow id, and whose groups we are in, have the same group.
+bool has_one_overflow_group() {
+  std::vector<gid_t> groups(std::max(0, getgroups(0, nullptr)));
+  if (getgroups(static_cast<int>(groups.size()), groups.data()) != std::ssize(groups)) return false;
+  groups.push_back(getgid());
+  return std::ranges::count(groups, overflow_id) == 1;
 }
 
 // With no_id for an owner or group that may be unmapped, who must not be taken for "nobody".
@@ -372,11 +404,12 @@ bool File::has_other_readers_than(const File& model) const {
           ACL_READ) != 0;
 }
 
-uint64_t File::access_list_digest(const FileStatus& status) const {
+uint64_t File::hidden_rights_digest(const FileStatus& status) const {
   if (status.is_owners_alone) return 0;
   const std::optional<std::vector<char>> bytes = list_bytes_of(descriptor_);
   if (!bytes) return 1;
-  return bytes->empty() ? 0 : checksum(*bytes, 0);
+  const uint64_t of_group = status.group == overflow_id && may_write(descriptor_) ? 2 : 0;
+  return bytes->empty() ? of_group : checksum(*bytes, of_group);
 }
 
 bool File::is_private_like(const File& model) const {
@@ -389,18 +422,27 @@ bool File::is_own_users() const {
   return owner == geteuid() && owner_is_mapped(checked_descriptor(), owner);
 }
 
-// An unmapped id may be anyone's. A server may show one owner and mode for all files, and go by other rules.
+// An unmapped id may be anyone's. A server goes by rules of its own, so there the right to write shows no group. But if it lets
+// us write what only the owner may, it takes us for the owner, whatever id it shows.
 bool File::may_be_open_to_unmapped(const File& model) const {
   const int file = checked_descriptor();
   const Rights wanted = least_rights_of(model.checked_descriptor()), own = rights_of(file);
   const bool knows_owner = owner_is_mapped(file, own.uid);
   if (knows_owner && own.uid == geteuid()) return false;
-  const uint16_t granted = names_unmapped(own.list)     ? read_write
-                           : group_is_mapped(file, own) ? 0
-                                                        : own.list.at(the_group);
-  return ((granted & ~least_rights_of_unnamed(wanted.list)) != 0 ||
-          (!knows_owner && shuts_out(wanted, no_id))) &&
-         file_system() != FileSystemKind::network;
+  const auto has_server = [&] { return file_system() == FileSystemKind::network; };
+  const auto knows_group = [&] {
+    if (!may_be_unmapped_group(own.gid)) return true;
+    if (has_server()) return false;
+    return group_is_mapped(file, own) ||
+           (wanted.gid == overflow_id && has_one_overflow_group() && is_in_group_of(file, own) &&
+            is_in_group_of(model.descriptor_, wanted));
+  };
+  const auto passes_for_owner = [&] {
+    return (own.mode & (S_IWGRP | S_IWOTH)) == 0 && has_server() && (may_write(file) || errno == ENOENT);
+  };
+  const uint16_t granted = names_unmapped(own.list) ? read_write : knows_group() ? 0 : own.list.at(the_group);
+  return (granted & ~least_rights_of_unnamed(wanted.list)) != 0 ||
+         (!knows_owner && shuts_out(wanted, no_id) && !passes_for_owner());
 }
 
 // If the model is this user's own, the kernel has answered already, by opening the file.
