@@ -1,55 +1,68 @@
 #include "lmdb/allocator_probe.h"
 
+#include <linux/futex.h>
+#include <sched.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
-#include <csetjmp>
+#include <array>
+#include <atomic>
 #include <csignal>
 #include <cstdlib>
 #include <ctime>
 
-#include "common/environment.h"
+// The C library's clone, by the name that the sanitizers do not wrap. They would take the call for a fork.
+// NOLINTNEXTLINE(bugprone-reserved-identifier)
+extern "C" int __clone(int (*run)(void*), void* stack, int flags, void* argument, ...);
 
 namespace wharf::lmdb {
 namespace {
 
 constexpr size_t uncached_bytes = 40'000;  // so that it takes the allocator's lock
+// Those of pthread_create, since a filter may allow no others.
+constexpr int thread_flags = CLONE_VM | CLONE_FS | CLONE_FILES | CLONE_SIGHAND | CLONE_THREAD |
+                             CLONE_SYSVSEM | CLONE_SETTLS | CLONE_PARENT_SETTID | CLONE_CHILD_CLEARTID;
 
-sigjmp_buf timed_out;
+// A prober that is stuck keeps these until the process ends.
+alignas(16) std::array<char, 256 << 10> probers_stack;
+std::atomic<pid_t> prober;  // the kernel clears it as that thread ends
 
-bool allocates_in_time(timer_t timer) {
-  if (sigsetjmp(timed_out, 1) != 0) return false;
-  constexpr itimerspec patience{.it_value = {.tv_sec = 1}};
-  timer_settime(timer, 0, &patience, nullptr);
+// A handler runs with its signal blocked. It may have reset the action since, which leaves flags.
+bool may_be_in_handler(const sigset_t& blocked) {
+  for (int signal = 1; signal < NSIG; ++signal) {
+    struct sigaction action {};
+    if (sigismember(&blocked, signal) == 1 && sigaction(signal, nullptr, &action) == 0 &&
+        (action.sa_handler != SIG_DFL || action.sa_flags != 0))
+      return true;
+  }
+  return false;
+}
+
+int allocate(void* /*argument*/) {
   void* volatile memory = std::malloc(uncached_bytes);
   std::free(memory);
-  constexpr itimerspec never{};
-  timer_settime(timer, 0, &never, nullptr);
-  return true;
+  return 0;
+}
+
+// The prober borrows this thread's own storage, and so its arena and the sanitizers' state. pthread_create would
+// allocate. The wait is in parts, so that a pause of the process uses up only one.
+[[gnu::no_sanitize("thread")]] bool allocates_in_time() {
+  const pid_t id = __clone(allocate, probers_stack.end(), thread_flags, nullptr, &prober,
+                           __builtin_thread_pointer(), &prober);
+  constexpr timespec part{.tv_nsec = 10'000'000};
+  // Once the word has changed, the call returns at once.
+  for (int parts = 0; parts < 100; ++parts) syscall(SYS_futex, &prober, FUTEX_WAIT, id, &part);
+  return prober == 0;
 }
 
 }  // namespace
 
-// A handler runs with its signal blocked. A sandbox that forbids sockets may kill for a timer too.
 bool can_allocate() {
-  sigset_t blocked{};
-  pthread_sigmask(SIG_BLOCK, nullptr, &blocked);
-  if (sigisemptyset(&blocked) != 0 || !sandbox_allows_sockets()) return true;
-  const int borrowed = SIGSTKFLT;  // which the kernel never sends
-  sigevent event{.sigev_signo = borrowed, .sigev_notify = SIGEV_THREAD_ID};
-  event._sigev_un._tid = gettid();
-  timer_t timer{};
-  if (timer_create(CLOCK_MONOTONIC, &event, &timer) != 0) return true;
-  struct sigaction jump {
-  }, before{};
-  jump.sa_handler = [](int /*signal*/) { siglongjmp(timed_out, 1); };
-  sigaction(borrowed, &jump, &before);
-  sigset_t meanwhile = blocked;
-  sigdelset(&meanwhile, borrowed);
-  pthread_sigmask(SIG_SETMASK, &meanwhile, nullptr);
-  const bool is_free = allocates_in_time(timer);
-  timer_delete(timer);
-  pthread_sigmask(SIG_SETMASK, &blocked, nullptr);
-  sigaction(borrowed, &before, nullptr);
+  sigset_t all{}, before{};
+  sigfillset(&all);
+  pthread_sigmask(SIG_SETMASK, &all, &before);
+  const bool is_free = !may_be_in_handler(before) || allocates_in_time();
+  pthread_sigmask(SIG_SETMASK, &before, nullptr);
   return is_free;
 }
 

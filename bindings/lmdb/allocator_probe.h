@@ -3,7 +3,7 @@
 
 namespace wharf::lmdb {
 
-// For a thread that is exiting. It waits up to a second, with a timer and a signal that it borrows.
+// For a thread that is exiting. It waits up to a second for a bare thread that tries in its place.
 bool can_allocate();
 
 }  // namespace wharf::lmdb

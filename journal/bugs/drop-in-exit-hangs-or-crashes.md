@@ -30,4 +30,10 @@ Cures for the first two passed their tests: to watch that thread's processor tim
 **A smaller probe, in 0.7.1.** If the exiting thread has a signal blocked, as a handler has, it allocates once under a timer of a second, whose signal jumps out. The files then stay as after a kill. It walks neither the heap nor the stack.
 A program that allocated in a loop and exited from a timer's handler hung in 121 of 200 runs before, and ended rightly in all 200 after. Test: `DropInExit.FromASignalHandlerInsideMallocEndsTheProgram`, which fails without it.
 
-**Still open:** a thread that holds another arena's lock, which the script now shows; a handler with `SA_NODEFER`; a program that never had a thread, where `malloc` takes no lock; and `WHARF_NO_SOCKET=1`, whose sandbox may kill for a timer.
+**With no timer, in 0.7.2.** A tester, which is a model, found that a filter which kills for `timer_create` ended any program that exited with a signal blocked. Now a bare thread that borrows the exiting thread's storage allocates, and the exiting thread waits a second for it.
+Nothing jumps out of `malloc`, and no signal is borrowed. There is no probe unless a blocked signal has ever been given an action. Test: `DropInExit.WithASignalBlockedNeedsNoTimer`, which fails without it.
+The program that allocates in a loop ended rightly, with its output flushed, in 200 of 200 runs, of which 180 were inside `malloc`.
+
+**Cost.** The probe calls `clone`, which a list that was traced from a run with only `clone3` lacks. The engine's threads cannot serve in its place: they have other arenas, and cannot flush a stream that the exiting thread has locked.
+
+**Still open:** a thread that holds another arena's lock, which the script now shows; a handler with `SA_NODEFER`; and a program that never had a thread, where `malloc` takes no lock.

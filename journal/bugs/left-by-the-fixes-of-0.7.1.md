@@ -4,7 +4,6 @@ The testers are models. No cure was tried for these, and each has a script in te
 
 | script | how it shows | cause |
 |---|---|---|
-| `drop-in/exit-needs-a-timer` | A filter that kills for `timer_create` ends a program at its exit. **0.7.0 does not do that** | The cure for an exit inside `malloc` bounds its probe with a timer. It stays, since that hang needed no filter |
 | `drop-in/child-cannot-read-two-deleted-databases` | A forked child gets `not_found` | `find_deleted_database` matches the log by its file name alone |
 | `standbys/reader-of-a-moved-folder-gets-busy` | The error does not name the cause | The handle looks for its name in the folder that it holds open |
 | `standbys/stale-marks-stop-a-new-lagging-standby` | A removed host stops following | Its epoch's mark is missing if its relay last ran with no primary, or /var/tmp was cleared |

@@ -1,8 +1,11 @@
 // A program that exits with its environment open.
+#include <sys/syscall.h>
+
 #include <filesystem>
 #include <fstream>
 
 #include "lmdb_fixture.h"
+#include "platform/call_filter.h"
 #include "platform/calls.h"
 #include "support/child.h"
 
@@ -132,6 +135,20 @@ TEST_F(DropInExit, FromASignalHandlerInsideForkEndsTheProgram) {
   EXPECT_FALSE(has_log());
 }
 #endif
+
+TEST_F(DropInExit, WithASignalBlockedNeedsNoTimer) {
+  EXPECT_TRUE(Child([&] {
+                ASSERT_TRUE(filter_calls({SYS_timer_create, SYS_setitimer}, SECCOMP_RET_KILL_PROCESS));
+                signal(SIGTERM, [](int /*signal*/) {});
+                sigset_t blocked{};
+                sigaddset(&blocked, SIGTERM);
+                pthread_sigmask(SIG_BLOCK, &blocked, nullptr);
+                ASSERT_EQ(open(folder.path()), 0);
+                store("key", "value");
+                std::exit(0);
+              }).succeeds());
+  EXPECT_FALSE(has_log());
+}
 
 TEST_F(DropInExit, OfAForkedChildLeavesItsParentsEnvironmentOpen) {
   ASSERT_EQ(open(folder.path()), 0);
