@@ -55,7 +55,7 @@ Several memories would spread that, but whoever holds a descriptor of each walks
 
 **An overlay** keeps no lock for a mapping, so there only the incarnation's lock moves. A dead parent's raw child no longer keeps its snapshots, but still keeps a restore out, and a crowd is still slow.
 
-**A raw child** that is made between `mmap` and `MADV_DONTFORK` gets the parked description. Its maker now unlocks that at its close, unless it has lent it to another.
+**A raw child** that is made between `mmap` and `MADV_DONTFORK` gets the parked description. Its maker unlocks that at its close, and [neither lends nor borrows one](bugs/paused-opener-closer-and-raw-fork.md) that such a child could have.
 
 ## Tending
 

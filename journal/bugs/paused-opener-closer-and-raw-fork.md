@@ -42,10 +42,14 @@ Wharf also calls no `io_setup` under a filter, which may kill for it, so Docker'
 gets the description through the mapping, and Linux cannot do those two at once. We had taken that for the end of it. It is enough to *notice* such a child, though, and to lock only afterwards. A fork write-protects the parent's pages,
 so a store to a page of our own faults if there has been one, and the thread's count of faults shows that (`platform/linux/mapped_locks.cpp`). The handle then keeps its locks in its own description, which its close unlocks.
 
-**Left.** In a crowd a handle borrows a description that has its locks already, so to notice the child is too late (`everyday/raw-child-made-during-an-open-looks-like-a-user`).
+**In a crowd** a handle borrows a description that has its locks already, so to notice the child is too late.
 Never to borrow was tried (commit 5aa3b04cf). Then 30 rounds of the script pass, but an open and a close beside only 250 handles take 2.0 ms of processor time in place of 1.2, and [that grows with the crowd](../crowds.md). It was taken out.
 It was built again for 0.7.1, and run once on an overloaded machine. Beside 2,000 handles an open took 111 ms of processor time in place of 8, and 200 newcomers needed 12.2 s in place of 1.2. None was refused.
-So only that cost is known to stand against it. It was not landed, since there was no time to take borrowing out of the simulator and to test faults in a crowd without it.
+
+**Third fix.** Only another thread or a signal handler can make that child. So a handle borrows only if the program has no other thread, and blocks signals meanwhile. A lender had the same fault, and now lends only a description that it mapped with no fork in between.
+`RawForkInACrowd.*` hold the call of `madvise` and fork just then. Both fail without the fix, and the 100 rounds of the script that showed it pass.
+
+**Cost.** A crowd of programs that have threads when they open pays what is measured above. For 1,000 processes with one thread each, in one run on a loaded machine, starting took 1.8 s in place of 1.5, and 200 newcomers 195 ms in place of 122.
 
 **Tests.** `RawFork.*`. Two older tests used such a child to stand for a dying process's locks, and now keep those in the descriptor to do so.
 

@@ -222,12 +222,14 @@ bool Handover::try_park_locks(std::vector<ByteLock> on_main, const File& log,
   return is_answering() && door().park(on_main, log, on_log);
 }
 
-// Enough members keep their own locks that one with no door seldom has to search for the memory.
+// Enough members keep their own locks that one with no door seldom has to search for the memory. So does one beside
+// another thread of the program's: a raw child that it made meanwhile would keep the shared locks, which nobody may undo.
 bool Handover::try_borrow_locks(const File& log, bool is_crowded) {
   const std::lock_guard lock(mutex_);
   int addresses = 0;
   const auto are_enough = [&](const Holder& /*holder*/) { return ++addresses == addresses_wanted; };
-  if (!is_answering() || !(sometimes("open.borrows_locks") || (is_crowded && find_holder(are_enough))))
+  if (!is_answering() || !(sometimes("open.borrows_locks") ||
+                           (is_crowded && !platform::program_has_threads() && find_holder(are_enough))))
     return false;
   return door().borrow(log, mending_patience);
 }

@@ -80,7 +80,7 @@ uint64_t fork_count();
 
 // Whether the process's first thread is known to have ended. The process then ends with its last thread.
 bool main_thread_has_ended();
-// After that: whether any thread is known to be left that is not a Thread, of this copy of the library or another.
+// Whether any thread but the caller is known that is not a Thread, of this copy of the library or another.
 bool program_has_threads();
 
 // Tells the calling thread from those of all processes, in any namespace, but for a rare chance.

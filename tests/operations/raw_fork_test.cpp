@@ -1,10 +1,13 @@
 // A child of _Fork or clone runs no fork handlers, and so keeps copies of its parent's descriptors.
 #include <fcntl.h>
+#include <sys/ioctl.h>
+#include <sys/mman.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include "base/scope_exit.h"
 #include "operations/fixture.h"
+#include "platform/call_filter.h"
 #include "platform/file.h"
 
 namespace wharf::test {
@@ -130,6 +133,69 @@ TEST_F(RawFork, AChildMadeDuringAnOpenWithNoSocketHoldsUpNoClose) {
     put_rows(database, "later", rows_);
     ASSERT_NO_THROW(database.close());
   }
+}
+
+class RawForkInACrowd : public RawFork {
+ protected:
+  void SetUp() override {
+    Database::open(path_, {.geometry = {.segment_bytes = 256 << 10}}).close();  // for less address space
+    RawFork::SetUp();
+    if (!Child([] { _exit(listen_for_advice() < 0 ? 1 : 0); }).succeeds())
+      GTEST_SKIP() << "calls cannot be held here";
+  }
+
+  // Holds each call of madvise that keeps a mapping from children.
+  static int listen_for_advice() {
+    std::array<sock_filter, 6> steps{{BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+                                      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_madvise, 0, 3),
+                                      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, args[2])),
+                                      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, MADV_DONTFORK, 0, 1),
+                                      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_USER_NOTIF),
+                                      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)}};
+    const sock_fprog filter{steps.size(), steps.data()};
+    prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
+    return static_cast<int>(
+        syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_NEW_LISTENER, &filter));
+  }
+
+  // During that open, another thread makes a child whenever the door's thread has a mapping that it would inherit.
+  void expect_crowd_to_close_after_forks_in_open(size_t chosen) {
+    EXPECT_TRUE(Child([&] {
+                  instrumented::take_unusual_paths(0);
+                  static std::atomic<bool> forks;
+                  std::thread([this, listener = listen_for_advice()] {
+                    for (seccomp_notif call{};; call = {}) {
+                      if (ioctl(listener, SECCOMP_IOCTL_NOTIF_RECV, &call) != 0) continue;
+                      if (forks && std::cmp_not_equal(call.pid, getpid()) &&
+                          syscall(SYS_clone, SIGCHLD, 0, 0, 0, 0) == 0) {
+                        const timespec nap{.tv_nsec = 10'000'000};
+                        for (int naps = 0; naps < 6000 && !*may_go_; ++naps)
+                          syscall(SYS_nanosleep, &nap, nullptr);
+                        syscall(SYS_exit_group, 0);
+                      }
+                      seccomp_notif_resp answer{.id = call.id, .flags = SECCOMP_USER_NOTIF_FLAG_CONTINUE};
+                      ioctl(listener, SECCOMP_IOCTL_NOTIF_SEND, &answer);
+                    }
+                  }).detach();
+                  std::vector<Database> crowd;
+                  while (crowd.size() < 150) {
+                    forks = crowd.size() == chosen;
+                    crowd.push_back(Database::open(path_));
+                    if (forks.exchange(false)) instrumented::always_choose("open.borrows_locks");
+                  }
+                  put_rows(crowd.back(), "later", rows_);
+                  for (Database& database : crowd) database.close();
+                  EXPECT_FALSE(fs::exists(path_ + "-commits"));
+                }).succeeds());
+  }
+};
+
+TEST_F(RawForkInACrowd, AChildMadeDuringTheLastOpenHoldsUpNoClose) {
+  expect_crowd_to_close_after_forks_in_open(149);
+}
+
+TEST_F(RawForkInACrowd, AChildMadeDuringALendersOpenHoldsUpNoClose) {
+  expect_crowd_to_close_after_forks_in_open(0);
 }
 
 }  // namespace

@@ -417,6 +417,12 @@ class HandingInACrowd : public Handing {
 
 // The list of locks is not read in one step, and other tests change it.
 TEST_F(HandingInACrowd, MoreHandlesAddNoLocksToTheFilesAndTheLastOfThemClosesTheDatabase) {
+#ifdef __SANITIZE_THREAD__  // whose own thread would count as the program's
+  std::thread([] {}).join();
+  for (const fs::directory_entry& thread : fs::directory_iterator("/proc/self/task")) {
+    if (thread.path().filename() != concat(gettid())) std::ofstream(thread.path() / "comm") << "wharf:engine";
+  }
+#endif
   fs::remove(path_);
   Database::open(path_, {.geometry = {.segment_bytes = 256 << 10}}).close();  // for less address space
   std::deque<Database> handles;

@@ -10,8 +10,10 @@
 
 #include <bit>
 #include <cstdio>
+#include <cstring>
 
 #include "platform/door.h"
+#include "platform/linux/signals_blocked.h"
 #include "platform/linux/system_error.h"
 
 namespace wharf::platform {
@@ -19,6 +21,7 @@ namespace {
 
 // It looks for work by the clock once the program has closed the socket that would wake it. A raw child can hide that.
 constexpr int wait_ms_unless_woken = 30'000, wait_ms_once_cut_off = 100;
+constexpr int parking_tries = 4;
 
 // Returns the lock that the kernel answers with.
 std::optional<struct flock> bare_lock(int descriptor, int command, int type, ByteRange bytes) {
@@ -40,6 +43,17 @@ BareDescriptor open_and_lock(int descriptor, std::span<const ByteLock> locks) {
       return {};
   }
   return fresh;
+}
+
+// A fork protects every page against writing, so this grows with the next store to the stack. It does without getrusage,
+// which an open needs for nothing else, and a filter may therefore forbid.
+std::optional<uint64_t> faults_of_thread() {
+  std::array<char, 256> text{};
+  const BareDescriptor file(syscall(SYS_openat, AT_FDCWD, "/proc/thread-self/stat", O_RDONLY | O_CLOEXEC));
+  syscall(SYS_read, file.number(), text.data(), text.size() - 1);
+  const char* field = std::strrchr(text.data(), ')');
+  for (int fields = 0; fields < 8 && field != nullptr; ++fields) field = std::strchr(field + 1, ' ');
+  return field != nullptr ? std::optional(std::strtoull(field, nullptr, 10)) : std::nullopt;
 }
 
 bool is_open_for_writing(const BareDescriptor& descriptor, FileIdentity file) {
@@ -272,13 +286,22 @@ void Lodge::replace_alarm(BareDescriptor alarm) {
   ring();
 }
 
+// A raw child that is made between the two steps of `keep` gets the description. Its locks must then be undone at the
+// close, so nobody may borrow them.
 bool Lodge::park(std::span<const ByteLock> on_main, const Description& log,
                  std::span<const ByteLock> on_log) {
   const NoFork no_fork;
   const auto open = [&](Message& copies) {
-    BareDescriptor parked_log = open_and_lock(copies.files[0].number(), on_log);
-    has_parked_ = keep(open_and_lock(main_.number(), on_main), std::move(parked_log));
-    parked_are_shared_ = false;
+    parked_are_shared_ = may_lend_ = false;
+    for (int tries = 0; tries < parking_tries && !may_lend_; ++tries) {
+      drop_parked();
+      BareDescriptor parked_log = open_and_lock(copies.files[0].number(), on_log);
+      BareDescriptor parked_main = open_and_lock(main_.number(), on_main);
+      const std::optional<uint64_t> faults = faults_of_thread();
+      has_parked_ = keep(std::move(parked_main), std::move(parked_log));
+      if (!has_parked_) return;
+      may_lend_ = faults && faults == faults_of_thread();
+    }
   };
   porter_->run_there(open, {log.descriptor()});
   return has_parked_;
@@ -287,6 +310,7 @@ bool Lodge::park(std::span<const ByteLock> on_main, const Description& log,
 // Only a writer can have sent such descriptors, so nobody else can undo their locks.
 bool Lodge::take_parked(const Description& reply, const Description& log) {
   const NoFork no_fork;
+  const SignalsBlocked blocked;  // since a handler may call _Fork
   const auto take = [&](Message& copies) {
     syscall(SYS_shutdown, copies.files[0].number(), SHUT_RD);
     while (std::optional<Message> answer = receive_message(copies.files[0].number())) {
@@ -296,7 +320,7 @@ bool Lodge::take_parked(const Description& reply, const Description& log) {
           is_open_for_writing(files[1], log.identity()))
         has_parked_ = keep(std::move(files[0]), std::move(files[1]));
     }
-    parked_are_shared_ = true;
+    parked_are_shared_ = may_lend_ = true;
   };
   porter_->run_there(take, {reply.descriptor()});
   return has_parked_;
@@ -340,7 +364,7 @@ void Lodge::answer() {
     const bool with_alarm = request->senders_files_max > 2 && alarm() >= 0;
     with_alarm ? send_message(reply, request->word, {memory_.number(), socket_.number(), alarm()})
                : send_message(reply, request->word, {memory_.number(), socket_.number()});
-  } else if (parked_main_.number() >= 0) {
+  } else if (parked_main_.number() >= 0 && may_lend_) {
     parked_are_shared_ = true;
     send_message(reply, request->word, {parked_main_.number(), parked_log_.number()});
   } else {

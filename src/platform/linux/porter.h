@@ -83,7 +83,7 @@ class Lodge {
   Held main_, memory_, socket_;
   BareDescriptor parked_main_, parked_log_;
   Mapping parked_mapping_;  // which outlasts a dying process's last write, as this thread may not
-  bool parked_are_shared_ = false;
+  bool parked_are_shared_ = false, may_lend_ = false;
 };
 
 }  // namespace wharf::platform

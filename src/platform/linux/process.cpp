@@ -198,8 +198,9 @@ bool main_thread_has_ended() {
 bool program_has_threads() {
   std::vector<Path> threads;
   if (caught([&] { threads = neighbours_of("/proc/self/task/"); }, Errc::io)) return false;
-  return std::ranges::any_of(threads, [](const Path& thread) {
-    if (thread.name().starts_with('.')) return false;
+  const std::string own_status = start_of_proc_file("/proc/thread-self/stat");
+  return std::ranges::any_of(threads, [&](const Path& thread) {
+    if (thread.name().starts_with('.') || own_status.starts_with(concat(thread.name(), " "))) return false;
     const std::string status = start_of_proc_file((thread.text() + "/stat").c_str());
     const size_t name_end = status.rfind(')');
     return name_end != std::string::npos && status.compare(name_end, 3, ") Z") != 0 &&
