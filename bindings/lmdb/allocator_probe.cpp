@@ -46,7 +46,7 @@ int allocate(void* /*argument*/) {
 
 // The prober borrows this thread's own storage, and so its arena and the sanitizers' state. pthread_create would
 // allocate. The wait is in parts, so that a pause of the process uses up only one.
-[[gnu::no_sanitize("thread")]] bool allocates_in_time() {
+__attribute__((no_sanitize("thread"))) bool allocates_in_time() {
   const pid_t id = __clone(allocate, probers_stack.end(), thread_flags, nullptr, &prober,
                            __builtin_thread_pointer(), &prober);
   constexpr timespec part{.tv_nsec = 10'000'000};

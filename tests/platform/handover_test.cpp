@@ -400,10 +400,18 @@ class HandingInACrowd : public Handing {
       GTEST_SKIP() << "here locks cannot be parked";
   }
 
-  // It has only a share in the locks of one who has gone.
+  // It has only a share in the locks of one who has gone. A handle whose own thread takes its requests gets none.
   std::unique_ptr<Child> borrower() const {
-    const auto lender = member([] {});
-    return member([] { instrumented::always_choose("open.borrows_locks"); });
+    for (int tries = 1;; ++tries) {
+      auto lender = member([] {});
+      auto child = member([] { instrumented::always_choose("open.borrows_locks"); });
+      lender.reset();
+      if (!has_holder() || tries == 10) return child;
+    }
+  }
+  bool has_holder() const {
+    const auto any = [](auto /*holder*/) { return true; };
+    return Handover(File::open(path_, Access::read).value(), false).find_holder(any).has_value();
   }
   static int count_locks(const std::string& path) {
     const File file = File::open(path, Access::read).value();
@@ -440,9 +448,7 @@ TEST_F(HandingInACrowd, MoreHandlesAddNoLocksToTheFilesAndTheLastOfThemClosesThe
 TEST_F(HandingInACrowd, APausedBorrowerKeepsItsSessionAndHoldsUpNoNewcomer) {
   const auto paused = borrower();
   stop(*paused);
-  ASSERT_FALSE(Handover(File::open(path_, Access::read).value(), false).find_holder([](auto /*any*/) {
-    return true;
-  }));
+  ASSERT_FALSE(has_holder());
   EXPECT_EQ(open().attachments().size(), 2U);
   EXPECT_TRUE(fs::exists(log_path(path_).text()));
   paused->resume();

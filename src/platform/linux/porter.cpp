@@ -47,7 +47,7 @@ BareDescriptor open_and_lock(int descriptor, std::span<const ByteLock> locks) {
 
 // A fork protects every page against writing, so this grows with the next store to the stack. It does without getrusage,
 // which an open needs for nothing else, and a filter may therefore forbid.
-std::optional<uint64_t> faults_of_thread() {
+std::optional<uint64_t> faults_by_proc() {
   std::array<char, 256> text{};
   const BareDescriptor file(syscall(SYS_openat, AT_FDCWD, "/proc/thread-self/stat", O_RDONLY | O_CLOEXEC));
   syscall(SYS_read, file.number(), text.data(), text.size() - 1);
@@ -297,10 +297,10 @@ bool Lodge::park(std::span<const ByteLock> on_main, const Description& log,
       drop_parked();
       BareDescriptor parked_log = open_and_lock(copies.files[0].number(), on_log);
       BareDescriptor parked_main = open_and_lock(main_.number(), on_main);
-      const std::optional<uint64_t> faults = faults_of_thread();
+      const std::optional<uint64_t> faults = faults_by_proc();
       has_parked_ = keep(std::move(parked_main), std::move(parked_log));
       if (!has_parked_) return;
-      may_lend_ = faults && faults == faults_of_thread();
+      may_lend_ = faults && faults == faults_by_proc();
     }
   };
   porter_->run_there(open, {log.descriptor()});
