@@ -6,7 +6,9 @@
 #include <vector>
 
 #include "base/fail.h"
+#include "base/hooks.h"
 #include "platform/output.h"
+#include "shared/deadline.h"
 
 namespace wharf {
 namespace {
@@ -16,6 +18,11 @@ using platform::File;
 // These numbers are from https://sqlite.org/fileformat.html.
 constexpr platform::ByteRange sqlite_locks{0x40000000, 512};
 constexpr uint32_t size_min = 512, size_max = 65536;  // of a sector, and of a page
+
+constexpr uint64_t movers_byte = sqlite_locks.offset + sqlite_locks.size;
+
+// A running process that sets a file aside is done well within this.
+constexpr platform::Nanos mover_patience = 200 * platform::millisecond;
 
 enum class Content { foreign, blank, pages };
 
@@ -52,6 +59,23 @@ Content content_of(const File& file) {
   return stays_empty(file) || (may_be_journal && is_idle_journal(file)) ? Content::blank : Content::foreign;
 }
 
+// The naps differ, so that two who keep each other out do not meet again.
+bool outwait_mover(const std::function<bool()>& attempt) {
+  for (const Deadline patience(mover_patience); !attempt();) {
+    if (patience.passed()) return false;
+    platform::sleep_for(static_cast<platform::Nanos>(platform::random_u64() % platform::millisecond));
+  }
+  return true;
+}
+
+// A second mover would rename whatever had got the name since. The file is open only for reading, so the lock is shared.
+bool try_be_only_mover(const File& log) {
+  if (log.try_lock(movers_byte, 1, platform::LockKind::shared) && !log.locked_by_another(movers_byte, 1))
+    return true;
+  log.unlock(movers_byte, 1);
+  return false;
+}
+
 // In a sticky directory, anyone can leave a file that the database's users cannot move. SQLite uses its pages whoever
 // owns it.
 void set_aside(const File& log, Content content) {
@@ -71,10 +95,27 @@ void set_aside(const File& log, Content content) {
   }
 }
 
+// Pages must go even if another mover is paused.
+bool try_set_aside(const platform::Path& path, const File& main) {
+  const std::optional<File> log = File::open_found(path, platform::Access::read);
+  const Content content = log ? content_of(*log) : Content::foreign;
+  if (!log || content == Content::foreign) return false;
+  reached("open.finds_sqlite_log");
+  if (!outwait_mover([&] { return try_be_only_mover(*log); }) && content == Content::blank) return false;
+  // If a SQLite file has taken our name, the log is that file's.
+  if (!main.has_its_name()) return false;
+  if (!log->has_its_name()) return true;
+  reached("open.moves_sqlite_log");
+  set_aside(*log, content);
+  return true;
+}
+
 }  // namespace
 
 SqliteLockout::SqliteLockout(const File& main) : main_(main) {
-  if (!main.try_lock(sqlite_locks.offset, sqlite_locks.size, platform::LockKind::exclusive))
+  if (!outwait_mover([&] {
+        return main.try_lock(sqlite_locks.offset, sqlite_locks.size, platform::LockKind::exclusive);
+      }))
     fail(Errc::busy, main.path(),
          "another program, such as one that uses SQLite, has locked this empty file");
 }
@@ -86,13 +127,7 @@ SqliteLockout::~SqliteLockout() {
 
 void set_sqlite_logs_aside(const File& file, const platform::Path& name) {
   for (const char* const ending : {"-wal", "-journal"}) {
-    const std::optional<File> log =
-        File::open_found(platform::sibling_path(name, ending), platform::Access::read);
-    const Content content = log ? content_of(*log) : Content::foreign;
-    // If a SQLite file has taken our name, the log is that file's.
-    if (!log || content == Content::foreign || !file.has_its_name()) continue;
-    set_aside(*log, content);
-    file.sync_directory(name);
+    if (try_set_aside(platform::sibling_path(name, ending), file)) file.sync_directory(name);
   }
 }
 

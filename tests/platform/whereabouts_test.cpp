@@ -3,6 +3,7 @@
 #include <sys/mount.h>
 #include <sys/stat.h>
 
+#include "base/fail.h"
 #include "operations/fixture.h"
 #include "platform/calls.h"
 #include "platform/file.h"
@@ -19,6 +20,72 @@ TEST(Whereabouts, AForkedChildCommitsToItsParentsDatabaseAfterTheFolderWasSwappe
   fs::rename(dir.file("copy"), dir.file("live"));
   ASSERT_TRUE(Child([&] { put_rows(database, "t", {{"from", "child"}}); }).succeeds());
   EXPECT_EQ(contents_of(database.snapshot())["t"], (Rows{{"from", "child"}}));
+}
+
+void where_folders_look_alike(const std::function<void(const TempDir&)>& body) {
+  const TempDir dir;
+  for (const char* name : {"one", "other"}) fs::create_directory(dir.file(name));
+  EXPECT_TRUE(Child([&] {
+                calls.file_system_type = 0x794C7630;  // an overlay
+                calls.directories_look_alike = true;
+                body(dir);
+              }).succeeds());
+}
+
+TEST(Whereabouts, FoldersWithOneInodeNumberHaveTheirOwnDatabases) {
+  where_folders_look_alike([](const TempDir& dir) {
+    const Database one = Database::open(dir.file("one/db"));
+    put_rows(one, "t", {{"key", "value"}});
+    EXPECT_THAT(Database::open(dir.file("other/db")).snapshot().table_names(), testing::IsEmpty());
+  });
+}
+
+TEST(Whereabouts, APrivateFolderLimitsABackupInAnotherWithItsInodeNumber) {
+  where_folders_look_alike([](const TempDir& dir) {
+    umask(022);
+    fs::permissions(dir.file("one"), fs::perms::owner_all);
+    Database database = Database::open(dir.file("one/db"));
+    backup(database, dir.file("other/backup"));
+    EXPECT_EQ(fs::status(dir.file("other/backup")).permissions(), fs::perms{0600});
+  });
+}
+
+// As an opener of "db" does, since SQLite may have left that empty file.
+TEST(Whereabouts, ADatabaseIsNotCreatedInAFileThatWasJustSetAside) {
+  const TempDir dir;
+  const std::string path = dir.file("db-journal"), aside = dir.file("aside");
+  EXPECT_TRUE(Child([&] {
+                instrumented::on_step([&](std::string_view step) {
+                  if (step == "open.is_first" && !fs::exists(aside)) fs::rename(path, aside);
+                });
+                put_rows(Database::open(path), "t", {{"key", "value"}});
+              }).succeeds());
+  EXPECT_EQ(contents_of(path)["t"].size(), 1U);
+}
+
+TEST(Whereabouts, ALateOpenerDoesNotSetAsideADatabaseThatHasSinceGotTheName) {
+  for (const std::string_view pause : {"open.finds_sqlite_log", "open.moves_sqlite_log"}) {
+    const TempDir dir;
+    const std::string path = dir.file("db-journal");
+    const Database first = Database::open(dir.file("db"));
+    write_file(path, "");
+    Child late([&] {
+      instrumented::on_step([&](std::string_view step) {
+        if (step == pause) raise(SIGSTOP);
+      });
+      Database::open(dir.file("db"));
+    });
+    ASSERT_TRUE(late.stops());
+    Database::open(dir.file("db"));
+    const bool is_confirmed = !caught(
+        [&] {
+          put_rows(Database::open(path), "t", {{"key", "value"}});
+        },
+        Errc::busy);
+    late.resume();
+    EXPECT_TRUE(late.succeeds());
+    EXPECT_EQ(fs::exists(path), is_confirmed) << pause;
+  }
 }
 
 TEST(Whereabouts, ADaemonKeepsItsOwnDescriptorsOfTheDirectory) {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "platform/linux/directory_key.h"
 #include "platform/linux/system_error.h"
 
 namespace wharf::platform {
@@ -17,19 +18,23 @@ std::unique_ptr<Description> open_directory(int from, const char* name) {
   return nullptr;
 }
 
+DirectoryKey key_of(const Description& directory) {
+  return DirectoryKey::of(directory.descriptor());
+}
+
 std::unique_ptr<Description> parent_of(const Description& directory) {
   std::unique_ptr<Description> parent = open_directory(directory.descriptor(), "..");
-  return parent && parent->identity() != directory.identity() ? std::move(parent) : nullptr;
+  return parent && key_of(*parent) != key_of(directory) ? std::move(parent) : nullptr;
 }
 
 }  // namespace
 
 std::vector<std::unique_ptr<Description>> directories_only_around(int place, int other) {
-  std::vector<FileIdentity> shared;
+  std::vector<DirectoryKey> shared;
   for (auto above = open_directory(other, "."); above; above = parent_of(*above))
-    shared.push_back(above->identity());
+    shared.push_back(key_of(*above));
   std::vector<std::unique_ptr<Description>> found;
-  for (auto above = open_directory(place, "."); above && std::ranges::count(shared, above->identity()) == 0;
+  for (auto above = open_directory(place, "."); above && std::ranges::count(shared, key_of(*above)) == 0;
        above = parent_of(*found.back()))
     found.push_back(std::move(above));
   return found;

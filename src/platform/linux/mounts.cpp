@@ -7,6 +7,7 @@
 
 #include "platform/file.h"
 #include "platform/linux/at.h"
+#include "platform/linux/directory_key.h"
 #include "platform/linux/proc.h"
 #include "platform/linux/system_error.h"
 
@@ -15,6 +16,8 @@ namespace {
 
 constexpr uint32_t btrfs = 0x9123683E, xfs = 0x58465342, overlay = 0x794C7630;
 constexpr uint32_t ext4 = 0xEF53, f2fs = 0xF2F52010, tmpfs = 0x01021994, zfs = 0x2FC12FC1;
+// These are stacked on no other.
+constexpr std::array plain_types{ext4, xfs, btrfs, f2fs, tmpfs, zfs};
 // Other machines may use these too: network and cluster file systems, a host's shared folders, and FUSE.
 constexpr auto network_types = std::to_array<uint32_t>({
     0x61636673,  // ACFS
@@ -104,7 +107,20 @@ FileSystemKind File::file_system() const {
 // One that is stacked on another may map the file beneath.
 bool File::mappings_keep_locks() const {
   const auto type = static_cast<uint32_t>(file_system_of(descriptor_, path_).f_type);
-  return std::ranges::count(std::array{ext4, xfs, btrfs, f2fs, tmpfs, zfs}, type) != 0;
+  return std::ranges::count(plain_types, type) != 0;
+}
+
+DirectoryKey DirectoryKey::of(int directory) {
+  const std::optional<FileStatus> status = status_of(directory);
+  if (!status) return {};
+  struct statfs mount {};
+  if (fstatfs(directory, &mount) == 0 &&
+      std::ranges::count(plain_types, static_cast<uint32_t>(mount.f_type)) != 0)
+    return {status->identity, 0, ""};
+  std::error_code error;
+  std::string place = std::filesystem::read_symlink(concat("/proc/thread-self/fd/", directory), error);
+  if (error) return {status->identity, status->rights, std::nullopt};
+  return {status->identity, 0, std::move(place)};
 }
 
 bool File::is_mounted_alone() const {

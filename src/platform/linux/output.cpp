@@ -10,6 +10,7 @@
 #include <cstdio>
 
 #include "platform/linux/at.h"
+#include "platform/linux/directory_key.h"
 #include "platform/linux/rights.h"
 #include "platform/linux/system_error.h"
 
@@ -56,7 +57,7 @@ class Walk {
   }
   // The links may change at any moment, so the walk that judges them must end where the path was resolved to.
   Walk(const std::string& path, const Path& found) : Walk(path, To::name) {
-    if (status_of(At(found).directory).value_or(FileStatus{}).identity != directory_->identity() ||
+    if (DirectoryKey::of(At(found).directory) != DirectoryKey::of(directory_->descriptor()) ||
         name_ != found.name())
       fail(Errc::busy, path, "a symbolic link on the way to it was changed meanwhile; try again");
   }

@@ -18,6 +18,7 @@
 #include "base/checksum.h"
 #include "base/scope_exit.h"
 #include "platform/linux/at.h"
+#include "platform/linux/directory_key.h"
 #include "platform/linux/system_error.h"
 
 namespace wharf::platform {
@@ -80,10 +81,12 @@ std::shared_ptr<Description> share_directory(const std::shared_ptr<Description>&
   if (statx(fresh->descriptor(), "", AT_EMPTY_PATH, STATX_MNT_ID, &status) != 0 ||
       (status.stx_mask & STATX_MNT_ID) == 0)
     return fresh;
+  const DirectoryKey own = DirectoryKey::of(fresh->descriptor());
+  if (!own.is_certain()) return fresh;
   const std::array<uint64_t, 2> way{status.stx_mnt_id, static_cast<uint64_t>(in_child)};
   const std::pair key(&kind, checksum(bytes_of(way), fresh->identity().digest()));
   auto found = std::static_pointer_cast<Description>(process_object(key, nullptr));
-  if (found && found->identity() == fresh->identity() && !found->is_lost()) return found;
+  if (found && !found->is_lost() && DirectoryKey::of(found->descriptor()) == own) return found;
   process_object(key, fresh);
   return fresh;
 }
