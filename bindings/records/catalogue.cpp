@@ -45,7 +45,7 @@ Layout locate(Snapshot& snapshot, const Schema& schema) {
          "their table " + quoted_name(name) + " was dropped as a plain table; restore it from a backup",
          Errc::corrupt);
   };
-  Layout layout{schema, table(rows_table_name(schema))};
+  Layout layout{schema, table(rows_table_name(schema.name))};
   for (Index& index : layout.indexes) {
     const Table entries = table(index_table_name(schema, index));
     if (index.ready && snapshot.peek(entries, progress_key)) {
@@ -97,18 +97,14 @@ void fail_undefined(std::string_view name) {
   throw Error(Errc::not_found, "there are no records called " + quoted_name(name) + "; define them first");
 }
 
-std::string rows_table_name(const Schema& schema) {
-  return std::string(catalogue_name) + schema.name;
-}
-
 std::string index_table_name(const Schema& schema, const Index& index) {
-  std::string name = rows_table_name(schema) + (index.unique ? "/unique" : "/index");
+  std::string name = side_table_name(schema.name, index.unique ? "unique" : "index");
   for (const size_t place : index.columns) name += '-' + std::to_string(place);
   return name;
 }
 
 std::string load_guard_name(const Schema& schema) {
-  return rows_table_name(schema) + "/load";
+  return side_table_name(schema.name, "load");
 }
 
 std::optional<Layout> read_layout(Snapshot& snapshot, std::string_view name) {
@@ -123,7 +119,7 @@ void store_schema(Transaction& transaction, const Schema& schema) {
     transaction.drop_table(*guard);
   const Table catalogue = transaction.create_table(catalogue_name);
   transaction.put(catalogue, schema.name, encode(with_stored_readiness(transaction, catalogue, schema)));
-  transaction.create_table(rows_table_name(schema));
+  transaction.create_table(rows_table_name(schema.name));
   for (const Index& index : schema.indexes) transaction.create_table(index_table_name(schema, index));
 }
 

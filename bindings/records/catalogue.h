@@ -5,13 +5,11 @@
 #include <atomic>
 #include <set>
 
+#include "base/record_tables.h"
 #include "records/schema.h"
 
 namespace wharf::records {
 
-inline constexpr std::string_view catalogue_name = "records/";
-
-std::string rows_table_name(const Schema& schema);
 std::string index_table_name(const Schema& schema, const Index& index);
 // A bulk load's commit cannot read a schema. It includes this empty table instead, which any change of that schema drops.
 std::string load_guard_name(const Schema& schema);
@@ -30,7 +28,7 @@ void store_schema(Transaction& transaction, const Schema& schema);  // creates t
 class [[gnu::visibility("hidden")]] Records::State {
  public:
   State(Table catalogue, std::string_view name)
-      : catalogue_(catalogue), name_(name), rows_table_name_(rows_table_name({.name = name_})) {}
+      : catalogue_(catalogue), name_(name), rows_table_name_(rows_table_name(name_)) {}
   State(const State&) = delete;
   State& operator=(const State&) = delete;
   ~State();

@@ -12,10 +12,6 @@ struct Stored {
   Values values;
 };
 
-// An index that is being built keeps the key of the next record to enter in its own table, under this key, which no
-// entry has. Whoever defines the index next goes on from there. An empty value, which a salvage may leave, starts it afresh.
-inline constexpr Bytes progress_key;
-
 double unix_seconds();
 bool is_expired(const Schema& schema, const Values& values);
 

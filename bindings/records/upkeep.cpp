@@ -107,9 +107,10 @@ std::optional<Error> narrow(Transaction& transaction, const Gap& gap) {
   Schema schema = gap.wanted.schema;
   // A bulk load that is killed leaves an empty one.
   const std::optional<Table> plain =
-      gap.stored ? std::nullopt : transaction.find_table(rows_table_name(schema));
+      gap.stored ? std::nullopt : transaction.find_table(rows_table_name(schema.name));
   if (plain && transaction.scan(*plain).first())
-    fail(schema, "a plain table is called " + quoted_name(rows_table_name(schema)) + "; choose another name");
+    fail(schema,
+         "a plain table is called " + quoted_name(rows_table_name(schema.name)) + "; choose another name");
   if (gap.lacks_interim()) {
     store_schema(transaction, gap.interim());
     return std::nullopt;

@@ -10,6 +10,6 @@ A load that ended with `outcome_unknown`, and took effect, dropped its records' 
 **Fix.** Just before its commit, one transaction checks each definition and creates an empty table, `records/NAME/load`, which the commit includes. Any change of that schema drops it. The tidying keeps all tables after `outcome_unknown`, and always those of
 records that are defined. A definition takes over an empty table of its name.
 
-**Test.** Four tests in `python_dumped_records_test.py`. The case of `outcome_unknown` was checked only with the tester's script.
+**Test.** Five tests in `python_dumped_records_test.py`. That of `outcome_unknown` fails each sync of a load in turn.
 
 **Cost.** A load that is killed in its commit can leave that empty table. A program of 0.7.0 does not drop it, so its index can still be missed if it is added during the commit itself.

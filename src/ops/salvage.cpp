@@ -10,6 +10,7 @@
 #include "api/state.h"
 #include "attach/membership.h"
 #include "base/hooks.h"
+#include "base/record_tables.h"
 #include "base/scope_exit.h"
 #include "files/pending_file.h"
 #include "files/side_files.h"
@@ -151,24 +152,22 @@ class Salvage {
           {name, {}, "nothing vouches for these rows, so they may be out of date, missing or wrong"});
   }
 
-  // The tables of records are "records/NAME", and "records/NAME/INDEX" for each index. An index that has the empty key counts as
-  // one to be built again (bindings/records/rows.h).
+  // Records build such an index again.
   void mark_doubtful_indexes() {
-    const std::string definitions = "records/";
     const auto is_listed = [&](const std::string& name) {
       return std::ranges::any_of(report_.losses,
                                  [&](const Loss& loss) { return loss.table.value_or(name) == name; });
     };
-    const auto is_defined = [&](const std::string& records) {
+    const auto is_defined = [&](const std::string& owner) {
       Snapshot copy = output_.flush().snapshot();
-      const std::optional<Table> table = copy.find_table(definitions);
-      return table && copy.peek(*table, records.substr(definitions.size()));
+      const std::optional<Table> table = copy.find_table(records::catalogue_name);
+      return table && copy.peek(*table, owner);
     };
     for (const auto& [id, index] : tables_) {
-      if (!index.name.starts_with(definitions)) continue;
-      const std::string records = index.name.substr(0, index.name.find('/', definitions.size()));
-      if (records != index.name && (is_listed(records) || is_listed(index.name)) && is_defined(records))
-        output_.take(0).put(index.table, "", "");
+      if (!index.name.starts_with(records::catalogue_name)) continue;
+      const std::string owner = records::owner_of(index.name), rows = records::rows_table_name(owner);
+      if (rows != index.name && (is_listed(rows) || is_listed(index.name)) && is_defined(owner))
+        output_.take(0).put(index.table, records::progress_key, "");
     }
   }
 

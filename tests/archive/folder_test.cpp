@@ -7,6 +7,7 @@
 
 #include "archive/archiver.h"
 #include "archive/store.h"
+#include "files/pending_file.h"
 #include "fixture.h"
 #include "support/shared_memory.h"
 
@@ -104,12 +105,16 @@ TEST_F(Archive, OnExt4WithNoJournalLeavesNoRemovedInodeLiveOnTheDisk) {
     for (const char* name : {head_name, head_name, "pages/a/0", "pages/a/1"})
       store->put(name, std::string_view("bytes"));
     store->remove({"pages/a/0", "pages/a/1"});
+    {
+      const PendingFile abandoned(platform::resolve_path(place_ + "/abandoned"),
+                                  std::span<const platform::File* const>(), platform::GivenTo::caller);
+    }
     *count = removals_synced;
   });
   child.join();
   ASSERT_TRUE(child.has_succeeded());
   if (!*count) GTEST_SKIP() << "ext4 cannot be mounted here";
-  EXPECT_EQ(*count, 4);  // the first head, both parts and their folder
+  EXPECT_EQ(*count, 5);  // the first head, both parts, their folder, and the abandoned file
 }
 
 TEST_F(Archive, InAFolderManyRemovalsShareOneSync) {

@@ -10,6 +10,7 @@ import unittest
 import wharf
 
 COMMAND = os.environ["WHARF_COMMAND"]
+OUTCOME_UNKNOWN = 7
 SHIPS = "id integer primary key, name text unique, port text, index(port)"
 
 
@@ -114,6 +115,23 @@ class DumpedRecords(unittest.TestCase):
         load.kill()
         load.wait()
         self.assertEqual(list(wharf.Records(self.new, "ships", SHIPS).find(self.new.snapshot())), [])
+
+    def test_a_bulk_load_whose_outcome_is_unknown_keeps_its_empty_tables(self) -> None:
+        self.old.table("empty")
+        dump = self.run_command("dump", "old")
+        preload = f"{os.environ.get('LD_PRELOAD', '')} {os.environ['FAILING_SYNC_LIBRARY']}"
+        took_effect = 0
+        for sync in map(str, range(1, 40)):
+            load = subprocess.run(
+                [COMMAND, "load", sync, "--bulk"], cwd=self.folder, input=dump, capture_output=True,
+                text=True, check=False, env=os.environ | {"LD_PRELOAD": preload, "FAILING_SYNC": sync},
+            )
+            with wharf.open(f"{self.folder}/{sync}") as db, db.snapshot() as snapshot:
+                ships = snapshot.find_table("records/ships")
+                if load.returncode == OUTCOME_UNKNOWN and ships is not None and list(snapshot.scan(ships)):
+                    took_effect += 1
+                    self.assertIsNotNone(snapshot.find_table("empty"), load.stderr)
+        self.assertGreater(took_effect, 0)
 
     def test_queries_that_sqlite_plans_wrongly_for_virtual_tables(self) -> None:
         real = sqlite3.connect(":memory:")

@@ -18,6 +18,7 @@ list(FILTER command_sources EXCLUDE REGEX "/(test_[^/]*|terminal.cpp)$")
 add_executable(wharf-command ${command_sources})
 set_target_properties(wharf-command PROPERTIES OUTPUT_NAME wharf)
 target_compile_definitions(wharf-command PRIVATE WHARF_VERSION="${PROJECT_VERSION}")
+target_include_directories(wharf-command PRIVATE ${PROJECT_SOURCE_DIR}/src)
 target_link_libraries(wharf-command PRIVATE wharf::wharf wharf_terminal SQLite::SQLite3 CLI11::CLI11)
 
 # For `import` and `export`.

@@ -11,13 +11,8 @@ namespace {
 
 using records::catalogue_name;
 using records::Index;
+using records::owner_of;
 using records::Schema;
-
-// The name of the records that such a table would belong to.
-std::string owner_of(std::string_view table) {
-  table.remove_prefix(catalogue_name.size());
-  return std::string(table.substr(0, table.find('/')));
-}
 
 [[noreturn]] void reject_incomplete(const std::string& name, std::string_view missing) {
   reject(fmt::format(
@@ -81,7 +76,7 @@ void LoadedRecords::check_definition(const Schema& schema) const {
     }
     return loaded->second.rows;
   };
-  const uint64_t count = rows_of(records::rows_table_name(schema));
+  const uint64_t count = rows_of(records::rows_table_name(schema.name));
   for (const Index& index : schema.indexes) {
     const std::string table = records::index_table_name(schema, index);
     if (rows_of(table) != count && index.ready && !tables_.at(table).is_unfinished)
