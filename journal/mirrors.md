@@ -44,6 +44,8 @@ It needs the flag too, since 0.4.0 and 0.5.0 would believe a lapsed mirror. So t
 
 **What stays of the old way.** A leaf that 0.5.0 voided may list real changes, so its reference must still be read (`voided-by-0.5.db`). And until 0.6 first writes such a file, a reader uses its mirrors for a damaged page, as 0.5.0 does.
 One of those can be stale only if 0.4.0's last checkpoint missed both copies of the leaf, and a page of the catalogue has gone bad as well. To refuse them would lose every table of a 0.5 file with one bad block.
+A fixer, which is a model, later reproduced it: with either of 2 of that fixture's 1,647 blocks spoilt, a table is missing. The script is `upgrade/stale-mirror-of-0.5-hides-a-table`. Two cures were weighed, and neither was built.
+A part's newest stamp covers all its pages, so it would refuse sound mirrors too. To compare the other mirrored pages with their line shows nothing if only the damaged one had changed, or if the line is lost.
 
 **What it turned up.**
 
