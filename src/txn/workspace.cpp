@@ -314,13 +314,19 @@ void Workspace::rollback_to(Savepoint savepoint) {
        "the savepoint is not this transaction's, or was undone by a rollback to an earlier one");
 }
 
+Pager::LanePtr Workspace::second_lane() const {
+  Pager::LanePtr second = pager_.lane();
+  second->committer().join_work_of(lane_->committer());
+  return second;
+}
+
 bool Workspace::advance(std::vector<size_t>& changed_counters, CatchUp& catch_up) {
   found_leaf_ = {};
   if (!reads_.by_leaf && (reads_.keys.size() > unindexed_reads_max || sometimes("txn.index_reads"))) {
     reads_.index_by_leaf();
   }
   // Comparing keys takes both snapshots at once, and so a second lane.
-  Pager::LanePtr second = reads_.keys.empty() ? Pager::LanePtr(nullptr, {&pager_}) : pager_.lane();
+  Pager::LanePtr second = reads_.keys.empty() ? Pager::LanePtr(nullptr, {&pager_}) : second_lane();
   Lane& later = second ? *second : *lane_;
   const ScopeExit unless_kept([&]() noexcept {
     if (lane_.get() != &later) catch_up.let_go();

@@ -80,6 +80,7 @@ class Workspace {
 
   Pager& pager() const { return pager_; }
   Lane& lane() const { return *lane_; }  // a different one after `advance`
+  Pager::LanePtr second_lane() const;    // for the same transaction, and so of the same tenure
   diag::Stopwatch& stopwatch() const { return lane_->committer().stopwatch(); }
   View view() const { return {*lane_, *catalog_}; }
   Mode mode() const { return mode_; }

@@ -643,6 +643,72 @@ TEST_F(Nodes, ABanStopsAWorkerThatWasPausedJustBeforeItsSwap) {
   EXPECT_EQ(a().rows().size(), 2U);
 }
 
+// Its primary is replaced, undoes what the work has built, and leads again.
+class WorkThroughTwoFailovers : public Nodes {
+ protected:
+  WorkThroughTwoFailovers() {
+    a().relay.release_reads(UINT64_MAX);
+    start_quorum();
+    (void)a().db.update_deferred([&](Transaction& writes) { table_ = writes.create_table("empty"); });
+    a().confirm_all();
+    b().follow(a());
+  }
+
+  void expect_refusal_after(const std::string& pause, const std::function<void()>& work) {
+    const std::unique_ptr<Child> worker =
+        stop_child_at(pause, [&] { EXPECT_THAT(work, FailsWith(Errc::not_primary)); });
+    fail_over();
+    b().relay.allow_writes(false);
+    a().relay.begin_epoch(3, Confirming::alone);
+    worker->resume();
+    EXPECT_TRUE(worker->succeeds());
+    expect_sound(a().db);
+  }
+
+  Table table_;
+};
+
+TEST_F(WorkThroughTwoFailovers, ALoadPublishesNoTreeThatWasUndone) {
+  expect_refusal_after("txn.bulk_finished", [&] {
+    Database db = Database::open(a_path_, node_options());
+    BulkLoader loader = db.bulk_load(table_);
+    loader.append("key", "value");
+    loader.commit();
+  });
+}
+
+TEST_F(WorkThroughTwoFailovers, NorDoesALargeTransactionThatHasRead) {
+  expect_refusal_after("txn.wrote_layer_chunk", [&] {
+    Database db = Database::open(a_path_, node_options());
+    instrumented::always_choose("txn.force_layers");
+    Transaction writes = db.begin();
+    writes.put(table_, "key", writes.get(table_, "other").value_or("value"));
+    writes.commit();
+  });
+}
+
+// To a standby the owners of all unfinished trees look dead, and they may yet publish them.
+TEST_F(Nodes, APrimaryFreesNothingThatItTookForGarbageAsAStandby) {
+  start_lagging();
+  const std::unique_ptr<Child> loader = stop_child_at("txn.bulk_finished", [&] {
+    Database db = Database::open(a_path_, node_options());
+    BulkLoader load = db.bulk_load(db.table("loaded"));
+    load.append("key", "value");
+    load.commit();
+  });
+  a().put_deferred("which", "flushes");
+  a().sync();
+  b().follow(a());
+  const std::unique_ptr<Child> cleaner = stop_child_at("txn.found_orphan", [&] {
+    const Database db = Database::open(b_path_, node_options());
+    txn::Engine& engine = Database::State::engine_behind(db);
+    EXPECT_TRUE(caught([&] { engine.cleanup().finish(*engine.pager().lane()); }, Errc::not_primary));
+  });
+  b().relay.begin_epoch(2, Confirming::alone);
+  cleaner->resume();
+  EXPECT_TRUE(cleaner->succeeds());
+}
+
 TEST_F(Nodes, TheLatestStateNeedsARoundThatBeganAfterTheReadDid) {
   start_quorum();
   for (Node* node : {&a(), &b()}) {

@@ -70,7 +70,9 @@ Deadline moment_to_abandon(const Pager& pager) {
 
 // Owners are asked about before the snapshot that decides. One that was dead by then publishes nothing
 // later, so its trees are garbage unless they are in one of that snapshot's layer sets.
+// To a standby every owner looks dead, and its tenure lasts as it becomes the primary. So it must not go by what it finds.
 std::vector<uint64_t> Cleanup::find_garbage(Lane& lane) {
+  const bool is_standby = WriteGate(pager_.log()).is_shut();
   lane.pin(Start::ordered);
   const std::vector<tree::HiddenTree> trees = tree::list_hidden(lane, tree::Loans::left_out);
   const std::set<uint64_t> given_up =
@@ -96,6 +98,7 @@ std::vector<uint64_t> Cleanup::find_garbage(Lane& lane) {
     garbage.push_back(hidden.id);
   }
   lane.unpin();
+  if (is_standby && !garbage.empty()) fail_not_primary(pager_.path());
   return garbage;
 }
 

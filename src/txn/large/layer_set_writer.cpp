@@ -87,7 +87,7 @@ void LayerSetWriter::refuse_stuck_tables() {
   if (workspace_.mode() == Mode::exclusive) {
     drain.chunk(workspace_.lane(), chunker_);
   } else {
-    drain.chunk(*workspace_.pager().lane(), chunker_);
+    drain.chunk(*workspace_.second_lane(), chunker_);
   }
   for (const uint64_t id : layered) {
     const auto stuck = drain.stuck().find(id);
@@ -219,7 +219,7 @@ bool LayerSetWriter::build_aside(const Plan& plan) {
   // Advancing with reads to compare swaps the workspace's lane for another, so the pages need their own.
   Pager& pager = workspace_.pager();
   const Pager::LanePtr own =
-      workspace_.reads().keys.empty() ? Pager::LanePtr(nullptr, {&pager}) : pager.lane();
+      workspace_.reads().keys.empty() ? Pager::LanePtr(nullptr, {&pager}) : workspace_.second_lane();
   Lane& lane = own ? *own : workspace_.lane();
   Aside pages(engine_, lane, chunker_, plan.pages + 1);
   pages.acquire_expected();
