@@ -83,6 +83,8 @@ bool CopyReceiver::resume() {
     return false;
   const bool is_being_installed = basis().own == CopyPoint() && saved.next == saved.source.page_count;
   if (saved.basis.own != basis().own && !is_being_installed) return false;
+  if (!platform::size_of(path_of("spool")) || (is_first_copy && !platform::size_of(path_of("main"))))
+    return false;
 
   const CopyPoint own = basis().own;
   progress_ = saved;

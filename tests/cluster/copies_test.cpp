@@ -5,6 +5,8 @@
 #include "host/real_engine.h"
 #include "refusals.h"
 #include "support/failing_writes.h"
+#include "tree/epochs.h"
+#include "txn/large/chunks.h"
 #include "wharf/operations.h"
 
 namespace wharf::cluster::test {
@@ -16,6 +18,7 @@ namespace fs = std::filesystem;
 class Side {
  public:
   std::string path() const { return folder_.file("db"); }
+  std::string spool() const { return home_.file("spool"); }
   Database open() const { return Database::open(path(), options()); }
   RealEngine* operator->() { return &engine_.value(); }
 
@@ -104,6 +107,18 @@ TEST_F(Copies, MissNoPageIfBothRelaysRestartInTurn) {
   expect_same_rows();
 }
 
+// To make it again would take room, and a relay that cannot say what it has must stop.
+TEST_F(Copies, BeginAnewIfAPowerCutHasLostTheSpool) {
+  copy_parts(2);
+  standby_.stop();
+  ASSERT_TRUE(fs::remove(standby_.spool()));
+  standby_.start();
+  EXPECT_EQ(standby_->copy_wish().at, CopyCursor());
+  EXPECT_FALSE(fs::exists(standby_.spool()));
+  copy_the_rest();
+  expect_same_rows();
+}
+
 TEST_F(Copies, PassOverALatePartThatBuildsOnPagesThatAreGone) {
   copy_parts(2);
   leave_landmark();
@@ -144,6 +159,23 @@ TEST_F(Copies, MissNoPageIfThePrimarysFilesArePutBackBesideItsLandmarks) {
   copy_the_rest();
   EXPECT_THAT(primary_.log, HasSubstr("the pages that have changed"));
   expect_same_rows();
+}
+
+TEST_F(Copies, OverwriteNoCommitThatThePrimaryHasLostAndCanNoLongerJudge) {
+  primary_.stop();
+  const wharf::test::TempDir old;
+  primary_.copy_files_to(old.path());
+  fill("rows", "only on the standby", 1);
+  primary_.start();
+  copy_the_rest();
+  primary_.stop();
+
+  primary_.put_back(old.path());
+  for (int session = 0; session < 12; ++session) fill("rows", std::to_string(session), 1);
+  primary_.start();
+  txn::Chunker(primary_->pager()).commit(*primary_->pager().lane(), tree::make_room_for_epoch);
+  fill("rows", "which makes that durable", 1);
+  EXPECT_THAT([&] { next_part(); }, testing::ThrowsMessage<Refused>(HasSubstr("no longer knows")));
 }
 
 TEST_F(Copies, MissNoPageThatTheStandbyChangesByConfirmingItsTailMeanwhile) {

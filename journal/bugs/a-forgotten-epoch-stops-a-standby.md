@@ -1,0 +1,16 @@
+# Open: a primary that has forgotten an epoch refuses a sound standby
+
+**Found by** [the simulator](../search-of-0.6.md). `suspected/full-primary-calls-a-sound-standby-parted` shows it on the real programs.
+
+**Cause.** Once both the log and the epoch are gone, [the primary cannot tell](what-no-host-can-know.md#others-of-the-same-kind) a standby that is only behind from one with a commit that it has lost.
+
+**Tried and undone.** To send a copy when the epoch is forgotten. `Copies.OverwriteNoCommitThatThePrimaryHasLostAndCanNoLongerJudge` then fails: the copy goes to the only host with a confirmed commit. No test had guarded that.
+
+**Weighed by reading, and not built.**
+
+| cure | why not |
+|---|---|
+| Let the list grow into the reserve | Room is lent by whole groups, which inserts would then fill. A few leaves would spend what erases need |
+| Keep the epochs that a relay may have sent, and forget later ones | Recent tickets, consumers and backups would lose their epochs in place of the oldest |
+| Have the relay note a recent commit that vouches for the standby's | With the relay down, that one is forgotten too |
+| Set the standby's files aside, and copy | A parted standby would stop showing confirmed commits, with no operator asked |
