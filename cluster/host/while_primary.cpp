@@ -12,6 +12,7 @@
 
 #include "api/state.h"
 #include "commit/write_gate.h"
+#include "files/overwriting.h"
 #include "host/glance.h"
 #include "host/home.h"
 #include "net/relay.h"
@@ -25,6 +26,7 @@ constexpr Time election_grace = std::chrono::seconds(1);  // a primary may well 
 constexpr Time ending_grace = std::chrono::seconds(5);
 constexpr Time proof_gap = std::chrono::seconds(1);
 constexpr Time proof_patience = std::chrono::seconds(5);  // a relay's restart takes less
+constexpr Time copy_patience = std::chrono::seconds(5);   // files are put back one by one
 constexpr int cannot_run = 127;
 constexpr int killed_by_signal = 128;
 
@@ -127,34 +129,45 @@ class Witness {
     const bool is_onlooker = Database::State::engine_behind(database).pager().files().lookout() != nullptr;
     if (steady_now() < proven_until_ || is_onlooker || !database.role().by_quorum) return true;
     asked_at_ = steady_now();
-    const bool has_answer = !caught([&] { (void)database.snapshot(Freshness::latest()); }, Errc::busy,
-                                    Errc::interrupted, Errc::io, Errc::incompatible);
+    const std::optional<Error> error = caught([&] { (void)database.snapshot(Freshness::latest()); },
+                                              Errc::busy, Errc::interrupted, Errc::io, Errc::incompatible);
     asked_at_ = Time();
-    if (has_answer) proven_until_ = steady_now() + proof_gap;
-    return has_answer;
+    if (!error) proven_until_ = steady_now() + proof_gap;
+    is_handle_dead_ = error && error->code() == Errc::incompatible;
+    return !error;
   }
+  bool is_handle_dead() const {
+    return is_handle_dead_;
+  }  // its files were replaced, and it keeps the relay out
 
  private:
   std::function<bool()> is_stopping_;
   std::atomic<Time> asked_at_{};
   Time proven_until_{};
+  bool is_handle_dead_ = false;
 };
 
-// The program's status. None once it is stopping, or the database's name leads to another file or to none.
-std::optional<int> run_on(Database database, Witness& witness, std::vector<std::string>& words,
-                          const std::function<bool()>& is_stopping) {
-  const auto has_its_name = [&] {
-    return Database::State::engine_behind(database).pager().files().main().has_its_name();
+// The program's status. None once it is stopping, or the path no longer leads to the handle's database.
+std::optional<int> run_on(const std::filesystem::path& path, Database database, Witness& witness,
+                          std::vector<std::string>& words, const std::function<bool()>& is_stopping) {
+  const Pager& pager = Database::State::engine_behind(database).pager();
+  const auto is_current = [&] {
+    bool is_there = false;
+    return !witness.is_handle_dead() && succeeds([&] {
+      refuse_if_overwritten(pager.log().region());
+      const auto named = platform::File::open(platform::resolve_path(path.string()), platform::Access::read);
+      is_there = named && named->status().identity == pager.files().main().status().identity;
+    }) && is_there;
   };
   const auto leads = [&] {
-    return has_its_name() && database.wait_until_primary({}) && witness.sees_quorum(database);
+    return is_current() && database.wait_until_primary({}) && witness.sees_quorum(database);
   };
   // A primary that waits for a second voter holds its writers, but has not been replaced.
   const auto holds = [&] {
     const WriteGate gate(Database::State::engine_behind(database).pager().log());
-    return has_its_name() && gate.is_held() && witness.sees_quorum(database);
+    return is_current() && gate.is_held() && witness.sees_quorum(database);
   };
-  while (!is_stopping() && has_its_name()) {
+  while (!is_stopping() && is_current()) {
     if (!database.wait_until_primary(election_grace / 10) || !leads()) continue;
     const Program program(words);
     for (Time led_at = steady_now(); steady_now() - led_at < election_grace && !is_stopping();) {
@@ -170,20 +183,34 @@ std::optional<int> run_on(Database database, Witness& witness, std::vector<std::
   return std::nullopt;
 }
 
+Database open_within(Time patience, const std::filesystem::path& path, const Options& options) {
+  for (const Time deadline = steady_now() + patience;; std::this_thread::sleep_for(election_grace / 10)) {
+    try {
+      return Database::open(path, options);
+    } catch (const Error&) {
+      if (steady_now() >= deadline) throw;
+    }
+  }
+}
+
 }  // namespace
 
 int run_while_primary(const std::filesystem::path& path, std::vector<std::string> words,
                       const std::function<bool()>& is_stopping) {
   std::signal(SIGCHLD, SIG_DFL);  // or the kernel would reap it
-  for (;;) {
-    while (!has_database_at(path) && std::filesystem::exists(Home(path).directory()) && !is_stopping())
-      std::this_thread::sleep_for(look_gap);  // for a copy
+  for (bool is_first = true;; is_first = false) {
+    const auto awaits_copy = [&] {
+      if (is_first) return !has_database_at(path) && std::filesystem::exists(Home(path).directory());
+      return !std::filesystem::exists(path) || !has_database_at(path);
+    };
+    while (awaits_copy() && !is_stopping()) std::this_thread::sleep_for(look_gap);
     if (is_stopping()) return 0;
     Witness witness(is_stopping);
     Options options{.read_only = true, .local_reads = true};
     options.interrupted = [&] { return witness.gives_up(); };
-    if (const auto status = run_on(Database::open(path, options), witness, words, is_stopping))
-      return *status;
+    Database database = open_within(is_first ? Time() : copy_patience, path, options);
+    if (const auto status = run_on(path, std::move(database), witness, words, is_stopping)) return *status;
+    std::this_thread::sleep_for(look_gap);
   }
 }
 

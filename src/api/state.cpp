@@ -75,6 +75,13 @@ Pager::CloseFailure settle(Pager& pager, std::optional<Ticket> deferred) {
   }
 }
 
+// If an ancestor's session ended with deferred commits, a later ticket of the handle would vouch for them.
+void inherit_loss(Pager& pager, Pager& ancestor) {
+  if (pager.log().is_followed() || pager.log().region().is_of_session(ancestor.incarnation())) return;
+  const Ticket last = ancestor.outcomes().last_ticket();
+  if (caught([&] { pager.find(last); }, Errc::outcome_unknown)) pager.outcomes().deferrals().add_lost(last);
+}
+
 void report(const std::string& path, const Pager::CloseFailure& failure) {
   if (!failure.cause) return;
   try {
@@ -127,6 +134,15 @@ struct Database::State::Attached {
     const bool sees_it = ours == process_namespace || (ours == 0 && platform::parent_process_id() != 0);
     return sees_it && !platform::is_running(process);
   }
+
+  // Of that one and its ancestors.
+  static std::vector<txn::Engine*> with_unconfirmed_commits(const Attached* each) {
+    std::vector<txn::Engine*> found;
+    for (; each != nullptr; each = each->forked_from) {
+      if (each->engine->last_unconfirmed()) found.push_back(each->engine.get());
+    }
+    return found;
+  }
 };
 
 Database::State::State(const Location& location, const Options& options)
@@ -164,7 +180,7 @@ Database::State::~State() {
 
 // A process that has ended, as in daemon(3), has left its close to the child. That takes an engine, whose close finds
 // out who is last. A parent that lives closes for itself, so a worker's close costs nothing and cannot fail. Of an
-// earlier ancestor there is only a hint, which decides nothing but waiting and reporting.
+// earlier ancestor there is only a hint, so the locks have the last word on one that has deferred commits.
 Pager::CloseFailure Database::State::adopt_if_orphaned() {
   const Attached* opener = attached_.load();
   const bool is_unused = opener->engine->inherited();
@@ -177,11 +193,16 @@ Pager::CloseFailure Database::State::adopt_if_orphaned() {
     ended.push_back(opener->engine.get());
   const bool has_deferred =
       std::ranges::any_of(ended, [](txn::Engine* left) { return left->last_unconfirmed().has_value(); });
+  const std::vector<txn::Engine*> unsure = Attached::with_unconfirmed_commits(opener);
   try {
     const platform::Path log = log_path(platform::resolve_path(home_.path));
-    if (is_unused && !has_deferred && !platform::File::open(log, platform::Access::read)) return {};
+    if (is_unused && !has_deferred && unsure.empty() && !platform::File::open(log, platform::Access::read))
+      return {};
     Pager& pager = engine()->pager();
     for (txn::Engine* left : ended) await_death(pager, left->pager().incarnation());
+    for (txn::Engine* other : unsure) {
+      if (!pager.log().is_followed() && !pager.alive(other->pager().incarnation())) ended.push_back(other);
+    }
     for (txn::Engine* left : ended) {
       if (Pager::CloseFailure failure = settle(pager, left->last_unconfirmed()); failure.cause)
         return failure;
@@ -203,6 +224,8 @@ const EnginePtr& Database::State::engine() {
   if (!current->engine->inherited()) return current->shares.own();
   auto fresh = std::make_unique<Attached>(open_in_child(home_, reopen_options_, current->process));
   fresh->forked_from = current;
+  for (txn::Engine* left : Attached::with_unconfirmed_commits(current))
+    inherit_loss(fresh->engine->pager(), left->pager());
   return (attached_.compare_exchange(current, fresh.get()) ? fresh.release() : attached_.load())
       ->shares.own();
 }

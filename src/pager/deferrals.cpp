@@ -16,8 +16,15 @@ void Deferrals::add(Ticket ticket, WriteGate::Tenure tenure, LogPosition confirm
   prune_at_ = 2 * by_token_.size();
 }
 
+void Deferrals::add_lost(Ticket ticket) {
+  const std::lock_guard lock(mutex_);
+  by_token_.emplace(ticket.token, Given{.position = ticket.position, .is_lost = true});
+  lost_.store(lost_.load() + 1);
+  is_loss_new_ = true;
+}
+
 void Deferrals::note_told(Ticket ticket) {
-  if (settle_from_.load() == 0) return;
+  if (settle_from_.load() == 0 && !has_untold_loss()) return;
   const std::lock_guard lock(mutex_);
   const auto told = by_token_.find(name_of(ticket));
   if (told == by_token_.end()) return;

@@ -2,7 +2,7 @@
 //
 // A caller may wait for only the last of many tickets. But a failover can take back the earlier ones, and the host can then
 // lead again. Threads, tasks and coroutines share a handle, and one's error tells the others nothing. So the handle gives out
-// no ticket while it has a lost one that nobody has asked about.
+// no ticket while it has a lost one that nobody has asked about. So does a forked child whose parent took some with it.
 #pragma once
 
 #include <map>
@@ -22,6 +22,7 @@ class Deferrals {
  public:
   // Commits of that tenure are confirmed up to `confirmed`.
   void add(Ticket ticket, WriteGate::Tenure tenure, LogPosition confirmed);
+  void add_lost(Ticket ticket);
   void note_told(Ticket ticket);  // that it is confirmed, lost or in doubt
 
   // Asks `is_kept` about each ticket from before that tenure.

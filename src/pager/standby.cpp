@@ -79,8 +79,9 @@ Finding look_up(Pager& pager, Ticket ticket) {
 [[noreturn]] void fail_lost_deferrals(const Pager& pager) {
   reached("node.reports_lost_deferrals");
   fail(Errc::outcome_unknown, pager.path(),
-       "earlier deferred commits of this handle were not confirmed before its primary was replaced, and may "
-       "be lost; this call committed nothing, so read the data to see what to do again, and reopen the "
+       "earlier deferred commits of this handle were not confirmed before its primary was replaced or the "
+       "process that made them ended, and may be lost; this call committed nothing, so read the data to see "
+       "what to do again, and reopen the "
        "database to defer more");
 }
 
@@ -214,7 +215,8 @@ Finding await_settled(Pager& pager, const std::function<Finding()>& find, const 
 
 void report_lost_deferrals(Pager& pager, const Committer& committer, bool gives_ticket,
                            const Deadline& deadline) {
-  if (!is_node(pager.log().region())) return;
+  Deferrals& deferrals = pager.outcomes().deferrals();
+  if (!is_node(pager.log().region()) && !deferrals.has_untold_loss()) return;
   const auto is_kept = [&](Ticket ticket) {
     if (is_plainly_confirmed(pager, LogPosition{ticket.position})) return true;
     const auto find = [&] {
@@ -227,7 +229,6 @@ void report_lost_deferrals(Pager& pager, const Committer& committer, bool gives_
     if (fate == Fate::pending) deadline.check(pager.path(), "the cluster to settle earlier deferred commits");
     return fate == Fate::confirmed;
   };
-  Deferrals& deferrals = pager.outcomes().deferrals();
   deferrals.settle(committer.tenure(), is_kept);
   if (gives_ticket ? deferrals.has_untold_loss() : deferrals.take_new_loss()) fail_lost_deferrals(pager);
 }

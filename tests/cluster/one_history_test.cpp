@@ -459,6 +459,28 @@ TEST_F(OneHistory, AProgramRunsAgainOnAPrimaryWhoseFilesWereReplaced) {
   expect_program_to_stop_after(replace_files, /*runs_again=*/true);
 }
 
+TEST_F(OneHistory, AProgramRunsAgainOnAPrimaryWhoseFolderWasMovedAway) {
+  const auto move_folder = [&] {
+    a_.kill();
+    fs::rename(folder_of(a_), directory_.file("moved"));
+    await("the program to stop", [&] { return file_text(directory_.file("program")) == "stopped\n"; });
+    fs::create_directory(folder_of(a_));
+    a_.start();
+  };
+  expect_program_to_stop_after(move_folder, /*runs_again=*/true);
+}
+
+// No relay can start beside a handle on the old contents.
+TEST_F(OneHistory, AProgramsCommandLetsGoOfAFileThatWasOverwritten) {
+  expect_program_to_stop_after([&] {
+    a_.stop();
+    std::fstream(a_.path(), std::ios::in | std::ios::out) << std::string(4096, 'x');
+    await("the command to let go", [&] {
+      return !platform::File::open(a_.path(), platform::Access::read)->locked_by_another(0, INT64_MAX);
+    });
+  });
+}
+
 TEST_F(OneHistory, AProgramIsStoppedOnAPrimaryWhoseRelayStaysPaused) {
   std::chrono::steady_clock::time_point replaced_at;
   expect_program_to_stop_after([&] {

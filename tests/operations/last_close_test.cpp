@@ -1,5 +1,6 @@
 // The last close leaves only the main file, or says that it has not, whatever passes for another user.
 #include <fcntl.h>
+#include <sys/mount.h>
 #include <sys/syscall.h>
 
 #include <atomic>
@@ -279,7 +280,8 @@ TEST_F(DaemonsClose, DoubtsNoCommitThatItsParentHadConfirmed) {
 // The parent ends before its last commit has been flushed.
 class DaemonsLostCommit : public DaemonsClose {
  protected:
-  void expect_report_after(const std::function<void(Database&)>& prelude) {
+  void expect_report_after(
+      const std::function<void(Database&)>& prelude, const std::function<void()>& before_fork = [] {}) {
     run_daemon(
         [&](Database database) {
           // Or we would join its session, and flush them.
@@ -296,6 +298,7 @@ class DaemonsLostCommit : public DaemonsClose {
           });
           std::ignore = database.update_deferred(
               [&](Transaction& transaction) { transaction.put(table, "lost", "row"); });
+          before_fork();
         });
     expect_main_file_is_whole();
   }
@@ -322,6 +325,39 @@ TEST_F(DaemonsLostCommit, IsReportedInAChrootThatHasNoProc) {
   if (!Child([&] { _exit(chroot(dir_.path().c_str()) == 0 ? 0 : 1); }).succeeds())
     GTEST_SKIP() << "chroot is not permitted here";
   expect_report_after([&](Database&) { ASSERT_EQ(chroot(dir_.path().c_str()), 0); });
+}
+
+TEST_F(DaemonsLostCommit, IsReportedInANewNamespaceOfProcesses) {
+  if (!Child([] { _exit(unshare(CLONE_NEWPID) == 0 ? 0 : 1); }).succeeds())
+    GTEST_SKIP() << "namespaces are not permitted here";
+  expect_report_after([](Database&) {}, [] { ASSERT_EQ(unshare(CLONE_NEWPID), 0); });
+}
+
+TEST_F(DaemonsLostCommit, IsReportedThoughAStrangerSeemsToHaveTheParentsId) {
+  const auto hide_proc = [] {
+    return unshare(CLONE_NEWNS) == 0 && mount("", "/", "", MS_REC | MS_PRIVATE, nullptr) == 0 &&
+           mount("", "/proc", "tmpfs", 0, nullptr) == 0;
+  };
+  if (!Child([&] { _exit(hide_proc() ? 0 : 1); }).succeeds()) GTEST_SKIP() << "mounts are not permitted here";
+  std::string folder;
+  expect_report_after(
+      [&](Database&) {
+        ASSERT_TRUE(hide_proc());
+        fs::create_directory(folder);
+        write_file(folder + "/stat", "1 (stranger) S 0 0 0 0 0 0");
+      },
+      [&] { folder = concat("/proc/", getpid()); });
+}
+
+TEST_F(DaemonsLostCommit, IsNotHiddenByALaterTicket) {
+  expect_report_after([](Database& database) {
+    const Table table = database.table("t");
+    const auto put = [&](Transaction& change) { change.erase(table, "later"); };
+    EXPECT_THAT([&] { database.update(put); }, FailsWith(Errc::outcome_unknown, "earlier deferred commits"));
+    database.update(put);
+    EXPECT_THAT([&] { std::ignore = database.update_deferred(put); },
+                FailsWith(Errc::outcome_unknown, "earlier deferred commits"));
+  });
 }
 
 TEST_F(LastClose, IsLeftToTheOpenerByAGrandchildThatCannotAttach) {

@@ -197,9 +197,25 @@ bool is_dumping_core(int process_id, uint32_t lifeline_word) {
          start_of_proc_file("/proc/self/stat").starts_with(concat(getpid(), " "));
 }
 
+// Who made this process, which getppid forgets. A child of _Fork has its parent's, so it names the process too.
+struct Birth {
+  static inline std::atomic<int> forking, parent, child;
+  static inline const int is_watched = pthread_atfork([] { forking = getpid(); }, nullptr,
+                                                      [] {
+                                                        parent = forking.load();
+                                                        child = getpid();
+                                                      });
+
+  // A process sees no parent that is in another namespace.
+  static bool was_left_by(int process_id) {
+    return child == getpid() && parent == process_id && getppid() != process_id && getppid() != 0;
+  }
+};
+
 // The flags are the seventh field after the program's name, which may hold anything.
 bool is_running(int process_id) {
   constexpr uint64_t exiting = 4;
+  if (Birth::was_left_by(process_id)) return false;
   const std::string status = start_of_proc_file(concat("/proc/", process_id, "/stat").c_str());
   if (status.empty()) return kill(process_id, 0) == 0 || errno == EPERM;
   std::istringstream fields(status.substr(status.rfind(')') + 1));
