@@ -1,6 +1,14 @@
 # Bugs of opens and rights that stay
 
-Models found these. Each was weighed again for 0.7.0 and 0.7.1, by reading. No cure below was built, unless its section says so.
+Models found these. Each was weighed again for 0.7.0, 0.7.1 and 0.7.2, by reading. No cure below was built, unless its section says so.
+
+## An earlier database's log outlives `compact`
+
+`admitted/earlier-databases-log-outlives-compact`. Take a database that has crashed after a confirmed commit. In one history its main file is deleted. In the other it is first copied to another disk, which is what `mv` does.
+Both leave the same bytes in the folder, so `compact` of a new database there must do the same in both. The second was run with the real command: without the log the moved file is refused, and with it the row is there.
+So whatever removes the rows in the first history loses a confirmed commit in the second.
+
+Only a new format could differ, by encrypting the log with a key that is in the main file alone. That would not help the logs that exist.
 
 ## A reader can lock writers out
 
@@ -13,6 +21,9 @@ start beside the first, and both would write checkpoints. That trades a stop for
 No cure exists while released programs may open the file. By `strace`, a salvage of 0.7.0 holds just one lock on the main file: a shared one, on byte 2^61 + 1. It needs no write access, and relies on that lock to keep the files still.
 Any reader can take the same lock, and the kernel does not say whose it is. An opener that goes past the reader therefore also goes past the salvage, whose result may then lack rows.
 
+Nor does it help to pass only a lock on the whole file. The kernel names one lock on a byte, so that one may hide a salvage's, and it keeps out the exclusive lock by which released openers know of a first opener.
+The drop-in's program asks for an exclusive lock on every byte, which Linux cannot grant beside any lock of Wharf's on that inode.
+
 A new format could refuse those programs, name a lock file for writers in the header, and go by the main file's locks only when that file is missing. A salvage would then need write access, or have to start again after a change.
 That would move every lock of `attach/`, the door and the log. It was not built.
 
@@ -23,6 +34,7 @@ can still write the main file. Only a new inode shuts them out, which a backup a
 
 So a cure must keep later rows off both inodes, or encrypt them, which is a new format. An inode cannot be exchanged under a hard link, a file that is mounted alone, or a paused handle, which would wake and confirm commits in the old one.
 What is left is to refuse every commit after a `chmod` until someone restores a backup, since a process that does not own the file cannot learn who has it open. `rights/open-descriptor-outlives-a-chmod` alone could be passed by a new log, but the row would show at the next checkpoint.
+That was run: a descriptor of a closed database's main file, opened before the `chmod`, showed a row that a later session put.
 
 ## A teammate's log misses a grant
 
@@ -32,6 +44,7 @@ What is left is to refuse every commit after a `chmod` until someone restores a 
 |---|---|
 | Move a live session to a new log | A flusher that was paused would wake, and confirm commits into the old file |
 | Refuse the owner's commits | Built for 0.7.1, in one line. The script then passes, but the `chmod` stops the service, and the reader is still shut out |
+| Give the log to all, and leave the rights to a folder around it | That folder would belong to the teammate too |
 | Hand the log out at the door | Readers would have to be let in at the door, where they could fill its queue. An onlooker would need a socket, and a member that runs |
 
 ## Nobody answers the door
@@ -41,6 +54,7 @@ and [that lost commits](../real-memory.md). `/dev/shm` would serve other users o
 
 The door is also why `shutil.copytree` reports an error for a crashed database's folder, after it has copied the rest (`everyday/copytree-fails-on-the-door`). A socket with no file does not reach another network namespace.
 A small program, outside the engine, tried a socket in a subfolder, a link to one elsewhere, and such a link once its socket had gone. `copytree` failed on each.
+To make the door only when a newcomer asks would shut out released newcomers, which do not ask, and would still leave a socket after some crashes.
 
 ## A paused first opener of a closed file
 
@@ -56,3 +70,11 @@ Both ways around the child were built for 0.7.1. Each passes the script, and was
 |---|---|
 | Make neither call | Under a filter that allows both, root's restore took the database from its owner, who could no longer `chmod` it |
 | Call `fchown` directly | Under a filter that kills for it, as systemd's `~@privileged` does, the restore ended with `SIGSYS` |
+
+A thread cannot stand in for the child, since such a filter ends the whole process. `setfsuid` is in the same group as `fchown` for systemd, and `fork` or `clone3` would pass only this script's filter.
+Whichever call comes first, some filter kills for it and allows the other.
+
+## A restore in a user namespace shuts a team out
+
+`rights/restore-in-user-namespace-shuts-team-out`. The new file cannot be given an unmapped group, and one that it gets from a set-group-id folder [cannot be told to be the target's](sandbox-misses-a-change-of-group.md#why-a-set-group-id-directory-cannot-help).
+So it is closed to that group. To refuse would keep the promise, but would stop restores that work now, where one `chmod` from outside mends the result.

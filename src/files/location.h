@@ -10,7 +10,7 @@ struct Location {
   Location(const std::string& text) : path(text) {}
   Location(const char* text) : path(text) {}
   // That file and no other, found through its directory wherever that has gone.
-  explicit Location(const platform::File& file) : path(file.path()), only(fingerprint(file)) {}
+  explicit Location(const platform::File& file);
 
   // Whatever has that name in that directory, which was found by links that have been judged. No other is followed.
   static Location judged(const platform::Path& resolved) {
@@ -20,7 +20,7 @@ struct Location {
     return location;
   }
 
-  bool admits(const platform::File& file) const { return !only || only == fingerprint(file); }
+  bool admits(const platform::File& file) const;
 
   // The birthmark tells it from a later file that got its number.
   using Fingerprint = std::pair<platform::FileIdentity, uint64_t>;
@@ -29,6 +29,8 @@ struct Location {
   }
 
   platform::Path path;
+  // Of a file in an overlay's lower layer. A writer's copy of it keeps its number, which no other file gets, but is born anew.
+  std::optional<uint64_t> lower_database_id;
   std::optional<Fingerprint> only;
   bool is_judged = false;
   bool is_for_relay = false;  // which may open files from before their quorum (files/quorum_file.h)

@@ -43,6 +43,21 @@ TEST_F(UnseenWriters, OneAcrossAnOverlayKeepsTheReaderOut) {
   });
 }
 
+TEST_F(UnseenWriters, AReadersChildFollowsTheFileThatAnOverlayHasCopiedForOne) {
+  on_an_overlay([] {
+    for (const char* name : {"image", "work2", "both", "read-only"}) fs::create_directory(name);
+    put_rows(Database::open("image/db"), "t", {});
+    std::this_thread::sleep_for(std::chrono::milliseconds(30));  // files' times are coarse
+    fs::create_directory("top");
+    ASSERT_EQ(mount("none", "both", "overlay", 0, "lowerdir=image,upperdir=top,workdir=work2"), 0);
+    ASSERT_EQ(mount("both", "read-only", nullptr, MS_BIND, nullptr), 0);
+    ASSERT_EQ(mount(nullptr, "read-only", nullptr, MS_BIND | MS_REMOUNT | MS_RDONLY, nullptr), 0);
+    Database reader = Database::open("read-only/db", {.read_only = true});
+    put_rows(Database::open("both/db"), "t", {{"key", "new"}});
+    EXPECT_TRUE(Child([&] { EXPECT_EQ(contents_of(reader.snapshot())["t"]["key"], "new"); }).succeeds());
+  });
+}
+
 TEST_F(UnseenWriters, OneThatComesLaterEndsNewSnapshotsAndWaits) {
   on_an_overlay([] {
     Database reader = open_reader();

@@ -67,7 +67,7 @@ TEST(Whereabouts, ALateOpenerDoesNotSetAsideADatabaseThatHasSinceGotTheName) {
   for (const std::string_view pause : {"open.finds_sqlite_log", "open.moves_sqlite_log"}) {
     const TempDir dir;
     const std::string path = dir.file("db-journal");
-    const Database first = Database::open(dir.file("db"));
+    Database::open(dir.file("db"));
     write_file(path, "");
     Child late([&] {
       instrumented::on_step([&](std::string_view step) {
