@@ -16,4 +16,4 @@ Under faults, the new build had the higher p99 and processor time in every pair.
 Python's reads in a program with threads take 2 to 2.8 times as long on tmpfs and overlays, in a tester's runs on a busy machine. Each bug's page in [bugs/](bugs) has its own cost.
 
 Two fault scripts that use Python on tmpfs ran past their time limits on a busy machine, where 0.7.0 did not. In one, 100,000 reads took 2.5 to 5.3 s against 1.0 to 1.3 s, with a limit of 4 s.
-The other opens and reads 600 damaged copies, and had not ended after 85 s, against 70 s. That one also fails on a quiet machine, and its cause was not traced.
+The other opens and reads 600 damaged copies, and had not ended after 85 s, against 70 s. That one also fails on a quiet machine, because each first open [read its copy twice](bugs/page-cache-passes-for-the-disk.md#when-another-program-has-taken-the-error). Most of its time is its own copying.

@@ -68,3 +68,5 @@ Format 3's header saves the programs that delete only after `MDB_INVALID`. [Six 
 
 Such a copy has the live header and root, and may lack any one block that a piece wrote behind the copier. Once it is back, a check of the contents that skips that block passes.
 So a sure check reads, at every flush, all that the session's pieces have written, and a sample only lowers the rate. The file's times do not help, since the session's own writes change them. Nothing was built.
+
+Its script is `admitted/copy-that-read-the-header-last-passes`.

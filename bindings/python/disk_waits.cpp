@@ -1,6 +1,8 @@
 #include "python/disk_waits.h"
 
+#include <linux/magic.h>
 #include <sys/mman.h>
+#include <sys/statfs.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -36,6 +38,7 @@ bool has_other_threads() {
 
 // For a file system without RWF_NOWAIT. A read that is too long to ask about is worth the release in any case.
 bool seems_cached(int descriptor, size_t bytes, off_t offset) {
+  if (struct statfs mount{}; fstatfs(descriptor, &mount) == 0 && mount.f_type == TMPFS_MAGIC) return true;
   static const size_t page_bytes = getpagesize();
   const size_t before = offset % page_bytes, pages = (before + bytes + page_bytes - 1) / page_bytes;
   std::array<unsigned char, 64> states{};

@@ -12,3 +12,6 @@
 
 **What is left.** A power cut can take both notes. Damage to both copies of the last flush then leaves the same bytes as a flush that the cut tore, and those files must open.
 Only a second sync in each flush could tell them apart, and its record could be damaged along with the two copies.
+
+Two rules for a recovery were weighed for 0.7.2, and not built. One refuses a bad last record that is the same in both copies, and the other one whose flush has an intact padding record.
+A cut that misses the same sector in both copies meets both, since the copies had the same bytes before. So each would refuse sound databases after a plain power cut.

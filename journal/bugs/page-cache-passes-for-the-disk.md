@@ -21,14 +21,17 @@ A recovery does the same for both copies of the log, whether or not a sync fails
 
 The kernel then tells Wharf nothing, as `record/copy-whose-failed-sync-was-ignored-takes-commits` showed.
 
-**Fix.** A main file that is known to be stored has a label: an extended attribute that is made of its inode, its time of birth and its last session's tag. A first opener that finds another label
-compares the first 64 MiB with the disk. If they differ, it stores all that the disk lacks. Always to compare all would hold up other openers for minutes.
+**Fix.** A main file that is known to be stored has a label: an extended attribute that is made of its inode, its time of birth and its last session's tag. A closed file's also has its time of change, which no copier can set.
+A crashed file's counts only if its times of change and of modification are equal, which `cp -a` spoils. A first opener that finds no fitting label compares all that is cached with the disk, and stores what the disk lacks.
 A stamp in the header was rejected, since reading a copy would then change its bytes.
 
-**Cost.** Three calls in each first open, and two in a session's first commit. After a copy, a restore or a session of an earlier release, the first open reads up to 64 MiB.
+**Cost.** A few calls in each first open, first commit and close. After a copy, a restore, a rename, a `chmod` or a session of an earlier release, the first open reads the cached part of the file from the disk, while other opens wait.
+With no extended attributes, every first open does. A system call filter may kill for `mincore`, so under one the whole file counts as cached.
 
-**What failed.** At first it dropped the rest from the cache, so that no commit could rest on unstored bytes. A tester, which is a model, found that every upgrade paid for that, with 0.73 s for 2 GB and a cold cache. Nor did it drop pages that an onlooker had mapped.
+**What failed.** At first it compared 64 MiB and dropped the rest from the cache. A tester, which is a model, found that this left a cold cache, and spared pages that an onlooker had mapped. So 0.7.1 ignored the rest unless the start differed.
+It also compared on tmpfs, which has no disk but takes direct reads. That read each copy twice for nothing, and is now left out.
 
-**What is left.** A file system with no extended attributes. A failure that spares a copy's first 64 MiB. And a copy that is written over a file whose label still fits, as by `cp -a` over its original, or by a second `cp` over a copy that was only read.
+**What is left.** A copy that is put over its closed original within the clock tick of the close. And a copy of a session that then crashed, put over its original by plain `cp`: it has that label, that tag and times like a session's own (`record/crashed-copy-whose-failed-sync-was-ignored-takes-commits`).
+To compare at every recovery would cure that, but each kill of the last process would then stop the database for as long as the disk needs to read the cache. Left to try: at a recovery, compare only the extents that `FIEMAP` calls unwritten.
 
-**Test.** `UnstoredCopy.IsStoredThoughAnotherProgramHeardOfTheFailure`.
+**Tests.** `UnstoredCopy`, `UnstoredOwnCopy`, `Unstored.ACrashedFileThatIsPutBackWithItsAttributesIsStored` and `Unstored.TheFarEndOfALargeCopyIsStored`. None runs without extended attributes.

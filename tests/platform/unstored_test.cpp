@@ -2,8 +2,13 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <filesystem>
+#include <fstream>
+#include <thread>
+
 #include "base/fail.h"
 #include "operations/fixture.h"
+#include "platform/file.h"
 #include "platform/loop_disk.h"
 
 namespace wharf::test {
@@ -48,6 +53,20 @@ class Unstored : public testing::Test {
     close(file);
   }
 
+  platform::File main_file() const { return platform::File::open(path_, platform::Access::read).value(); }
+
+  // Afterwards the file has the times that `copier` leaves.
+  void put_back_unstored(const LoopDisk& disk, const char* copier) const {
+    const std::string saved = dir_.file("saved");
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));  // past a tick of any clock that dates files
+    ASSERT_EQ(
+        std::system(concat("cp -a ", path_, " ", saved, " && ", copier, " ", saved, " ", path_).c_str()), 0);
+    const auto modified = std::filesystem::last_write_time(path_);
+    unstore(disk, path_, read_file(path_).find(value));
+    std::filesystem::last_write_time(path_, modified);
+    EXPECT_NE(sync_file(path_), 0);
+  }
+
   static constexpr const char* value = "<the row>";
   TempDir dir_;
   std::string path_ = dir_.file(), log_ = path_ + "-commits";
@@ -79,6 +98,65 @@ TEST_P(UnstoredCopy, IsStoredThoughAnotherProgramHeardOfTheFailure) {
 }
 
 INSTANTIATE_TEST_SUITE_P(InPlace, UnstoredCopy, testing::Bool());
+
+// The parameter is how the file is put back over itself.
+class UnstoredOwnCopy : public Unstored, public testing::WithParamInterface<const char*> {};
+
+TEST_P(UnstoredOwnCopy, IsStoredThoughNoSessionCameBetween) {
+  expect_rows_kept_after([&](const LoopDisk& disk) {
+    put_rows(Database::open(path_), "t", rows_);
+    put_back_unstored(disk, GetParam());
+    crash_after(path_, {}, [](Database& database) { put_rows(database, "u", {{"later", "row"}}); });
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Closed, UnstoredOwnCopy, testing::Values("cp", "cp -a"));
+
+TEST_F(Unstored, ACrashedFileThatIsPutBackWithItsAttributesIsStored) {
+  expect_rows_kept_after([&](const LoopDisk& disk) {
+    put_rows(Database::open(path_), "t", rows_);
+    crash_after(path_, {}, [](Database& database) { put_rows(database, "u", {{"earlier", "row"}}); });
+    put_back_unstored(disk, "cp -a");
+    crash_after(path_, {}, [](Database& database) { put_rows(database, "u", {{"later", "row"}}); });
+  });
+}
+
+TEST_F(Unstored, TheFarEndOfALargeCopyIsStored) {
+  expect_rows_kept_after([&](const LoopDisk& disk) {
+    constexpr uint64_t far = 100 << 20;
+    put_rows(Database::open(dir_.file("saved")), "t", rows_);
+    std::filesystem::copy_file(dir_.file("saved"), path_);
+    unstore(disk, path_, far);
+    EXPECT_NE(sync_file(path_), 0);
+    const Database database = Database::open(path_);
+    EXPECT_TRUE(main_file().is_on_disk(far, std::string_view("<")));
+  });
+}
+
+TEST_F(Unstored, AFileThatOnlySessionsHaveWrittenIsNotReadWhole) {
+  expect_rows_kept_after([&](const LoopDisk& /*disk*/) {
+    constexpr uint64_t size = 100 << 20;
+    const auto read_by_open = [&] {
+      const auto count = [] {
+        std::string name;
+        uint64_t bytes = 0;
+        std::ifstream("/proc/self/io") >> name >> bytes;
+        return bytes;
+      };
+      read_file(path_);
+      const uint64_t before = count();
+      const Database database = Database::open(path_);
+      return count() - before;
+    };
+    put_rows(Database::open(path_), "t", rows_);
+    std::filesystem::resize_file(path_, size);
+    put_rows(Database::open(path_), "u", rows_);
+    EXPECT_LT(read_by_open(), size);
+    crash_after(path_, {}, [&](Database& database) { put_rows(database, "v", rows_); });
+    EXPECT_LT(read_by_open(), size);
+    EXPECT_LT(read_by_open(), size);
+  });
+}
 
 TEST_F(Unstored, ACopyOfTheLogIsMendedThoughAnotherProcessHeardOfTheFailure) {
   expect_rows_kept_after([&](const LoopDisk& disk) {

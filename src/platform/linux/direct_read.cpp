@@ -1,4 +1,5 @@
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/statfs.h>
 
 #include <algorithm>
@@ -8,6 +9,7 @@
 
 #include "base/scope_exit.h"
 #include "platform/file.h"
+#include "platform/linux/affinity.h"
 #include "platform/linux/description.h"
 #include "platform/linux/system_error.h"
 
@@ -51,6 +53,26 @@ bool File::try_sync() const {
 
 bool File::is_on_disk(uint64_t offset, ByteSpan bytes) const {
   return compare_directly(descriptor_, offset, bytes, std::bind_front(&File::read, this));
+}
+
+std::vector<ByteRange> File::cached_ranges() const {
+  constexpr uint64_t step = 4 << 20, page_bytes_min = 4 << 10;
+  const bool may_ask = !has_call_filter();
+  std::vector<ByteRange> ranges;
+  for (uint64_t offset = 0, end = round_up(status().size, page_bytes_min); offset < end; offset += step) {
+    const uint64_t size = std::min(step, end - offset);
+    std::array<unsigned char, step / page_bytes_min> states{};
+    bool is_known = false;
+    const auto ask = [&] {
+      is_known = mincore(map(size, Access::read, offset).data(), size, states.data()) == 0;
+    };
+    if (may_ask) caught(ask, Errc::io);
+    if (is_known && std::ranges::none_of(states, [](unsigned char state) { return state % 2 == 1; }))
+      continue;
+    if (ranges.empty() || ranges.back().end() != offset) ranges.push_back({offset, 0});
+    ranges.back().size += size;
+  }
+  return ranges;
 }
 
 bool File::rewrite_what_the_disk_lacks(ByteRange range) const {

@@ -100,6 +100,7 @@ uint64_t File::disk_room() const {
 FileSystemKind File::file_system() const {
   const auto type = static_cast<uint32_t>(file_system_of(descriptor_, path_).f_type);
   if (std::ranges::count(network_types, type) != 0) return FileSystemKind::network;
+  if (type == tmpfs) return FileSystemKind::memory;
   if (type == xfs) return FileSystemKind::reads_wait;
   return type == overlay ? FileSystemKind::overlay : FileSystemKind::local;
 }

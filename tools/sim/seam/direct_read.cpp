@@ -21,6 +21,11 @@ bool File::is_on_disk(uint64_t offset, ByteSpan bytes) const {
          !file.failed_to_store(offset, bytes.size());
 }
 
+// Only the opener of a fresh copy asks, and the disk stores every copy that is made here.
+std::vector<ByteRange> File::cached_ranges() const {
+  return {};
+}
+
 bool File::rewrite_what_the_disk_lacks(ByteRange range) const {
   sim::World& world = sim::World::current();
   world.step(sim::Step::call);

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# A closed database is put back over itself with cp -a, and a thin disk fails to store that. The disk recovers. Some program syncs the copy and ignores
+# A crashed database is put back over itself with cp, and a thin disk fails to store that. The disk recovers. Some program syncs the copy and ignores
 # the error. Another commits to it, and the file system is mounted afresh, as after a boot.
 # Right: the commit that was confirmed is there, or every try is refused. CONTROL=1 leaves out the disk's failure.
 source "$(dirname "$0")/../lib.sh"
@@ -17,10 +17,13 @@ fstrim disk || cannot "the disk cannot be trimmed"
 
 python3 -c '
 import os, wharf
-with wharf.open("disk/db") as db: db.bulk_load(db.table("t"), ((b"%06d" % i, os.urandom(100)) for i in range(50_000)))' || cannot "no database can be made"
+with wharf.open("disk/db") as db: db.bulk_load(db.table("t"), ((b"%06d" % i, os.urandom(100)) for i in range(50_000)))
+db = wharf.open("disk/db")
+db.table("u")
+os._exit(0)' || cannot "no database can be made"
 cp -a disk/db original && : >disk/db && sync -f disk && fstrim disk || cannot "no copy can be made"
 [[ ${CONTROL:-} == 1 ]] || cat /dev/zero >pool/filler 2>/dev/null
-cp -a original disk/db
+cp original disk/db
 # The kernel would begin this write-back by itself within 30 s.
 python3 -c 'import ctypes as c, os; c.CDLL(None).sync_file_range(os.open("disk/db", os.O_RDONLY), c.c_int64(0), c.c_int64(0), 2)'
 for _ in 1 2; do dd if=disk/db of=stored bs=1M iflag=direct status=none 2>/dev/null; done # waits for it, and leaves its error unreported
