@@ -2,10 +2,6 @@
 
 Testers, which are models, and the simulator found these. The cures below were weighed by reading, and only the last was built.
 
-**An onlooker's snapshot expires at a checkpoint.** A checkpoint aims at what shared memory calls confirmed. An onlooker knows only what the log's last record calls so, which is up to 0.1 s older.
-The checkpoint could wait for such a record, but the relay writes that, and may itself be waiting for the checkpoint. It could write one, from the room that its own root needs on a full disk.
-Or the onlooker could hold the log's end and wait until that is confirmed. That looks safe, and is the one to try, but adds up to 0.1 s to many snapshots to spare a few a retry.
-
 **An increment stores every page after a host's restart.** A node keeps no list of its sessions' positions. One outside the pages can be put back by itself, and an increment would then leave out changed pages.
 
 **A paused standby does not come back while etcd is down.** A node that has lost all its links may be a restored machine, which has forgotten a promise. Only etcd can tell it the newest epoch.

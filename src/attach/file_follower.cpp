@@ -21,6 +21,8 @@ using platform::File;
 constexpr int looks_before_timeout = 16;
 constexpr platform::Nanos flush_patience = 10 * platform::millisecond;
 constexpr platform::Nanos first_flush_nap = 50 * platform::microsecond;
+constexpr platform::Nanos confirmation_patience = 500 * platform::millisecond;
+constexpr platform::Nanos first_confirmation_nap = 500 * platform::microsecond;
 constexpr Generation above_every_generation = Generation{1} << 40;
 
 std::vector<Generation> generations_in(const LogSurvey& survey) {
@@ -89,7 +91,7 @@ bool FileFollower::has_session() const {
 
 // On a node the snapshot may lie before the end of the log, at a position that is known only afterwards.
 Lookout::Sight FileFollower::hold_newest() {
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   for (;;) {
     LogPosition end = no_position;
     const auto let_end_go = [&]() noexcept {
@@ -103,10 +105,34 @@ Lookout::Sight FileFollower::hold_newest() {
       holds_.hold(position);
       end = position;
     });
+    if (const Sight last{state_.end(), log_.region()->history.inherited.point()};
+        last.point.position == end && has_tail(log_.region()) && await_confirmation(last.point, lock))
+      return holds_.hold(end), last;
     const Sight sight{confirmed(log_.region()), log_.region()->history.inherited.point()};
     if (sight.point.position == end) return holds_.hold(end), sight;
     if (try_hold_late(sight.point.position)) return sight;
   }
+}
+
+// The writers know of a confirmation before the log shows it, so a checkpoint may already have passed any position but the end.
+// An undo may be among the records that are skipped meanwhile, but within one epoch a number names one commit.
+bool FileFollower::await_confirmation(LogPoint last, std::unique_lock<platform::Mutex>& lock) {
+  const Region& region = log_.region();
+  const auto epoch = [&] { return node_settings(region).is_rewriting() ? 0 : region->node.epoch.load().value; };
+  const uint64_t its_epoch = epoch();
+  if (its_epoch == 0) return false;
+  const Deadline patience(std::min<platform::Nanos>(confirmation_patience, options_.timeout.count()));
+  for (platform::Nanos nap = first_confirmation_nap; confirmed(region).position < last.position; nap += nap / 4) {
+    if (patience.passed()) stalled_at_ = confirmed(region).position;
+    if (stalled_at_ == confirmed(region).position || !has_session()) return false;
+    lock.unlock();
+    reached("onlooker.awaits_confirmation");
+    platform::sleep_for(nap);
+    lock.lock();
+    advance({});
+  }
+  return confirmed(region).commit >= last.commit && epoch() == its_epoch &&
+         was_rewritten(region, last.position) == Rewritten::no;
 }
 
 bool FileFollower::try_hold(LogPosition position) {

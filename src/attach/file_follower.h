@@ -40,6 +40,7 @@ class FileFollower final : public Lookout {
   using AtEnd = std::function<void(LogPosition)>;
   enum class Needs { commits, roots };
 
+  bool await_confirmation(LogPoint last, std::unique_lock<platform::Mutex>& lock);
   bool try_hold_late(LogPosition position);
   void advance(const AtEnd& at_end, Needs needs = Needs::commits);
   bool look(const AtEnd& at_end);
@@ -73,6 +74,7 @@ class FileFollower final : public Lookout {
   bool last_look_counted_ = false;
   bool needs_log_ = false;
   LogPosition floor_{};           // of the mark that counted then
+  std::optional<LogPosition> stalled_at_;  // what was confirmed when a wait for more was in vain
   bool has_checked_end_ = false;  // of this log, as a recovery would
 };
 

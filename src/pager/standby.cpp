@@ -3,6 +3,7 @@
 #include "base/hooks.h"
 #include "commit/quorum_wait.h"
 #include "files/quorum_file.h"
+#include "platform/output.h"
 #include "shared/confirmed.h"
 
 namespace wharf {
@@ -60,9 +61,11 @@ void await_members_files(const Pager& pager, bool is_relay) {
        "; ask for a local read, or use a handle that may write the files");
 }
 
-// The host's relay has gone on to the new file.
+// The host's relay has gone on to the new file. That is in this handle's folder, or in one that has taken the folder's place.
 void check_is_not_replaced(const FileSet& files) {
-  if (files.main().has_its_name() || !platform::size_of(files.path())) return;
+  const platform::FileIdentity own = files.main().status().identity;
+  const auto is_another = [&](const platform::Path& path) { return platform::identity_at(path).value_or(own) != own; };
+  if (!is_another(files.path()) && !is_another(files.path().text())) return;
   fail(Errc::incompatible, files.path(),
        "is no longer the file that this handle opened, and no relay answers for that one; close the handle, "
        "and open the database again");

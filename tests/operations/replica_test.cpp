@@ -533,6 +533,20 @@ TEST_F(Nodes, AReaderIsToldIfAnotherFileHasTakenItsHostsPlace) {
   std::filesystem::rename(std::string(a_path_) + "-moved", a_path_);
 }
 
+TEST_F(Nodes, AReaderIsToldIfAnotherFolderHasTakenItsHostsPlace) {
+  const std::string folder = dir_.file("host"), path = folder + "/db";
+  fs::create_directory(folder);
+  Node host(path);
+  host.relay.allow_writes(false);
+  Database old = Database::open(path, node_options(20ms));
+  fs::rename(folder, folder + "-moved");
+  const auto read = [&] { (void)old.snapshot(Freshness::latest()); };
+  EXPECT_THAT(read, FailsWith(Errc::busy, "relay"));
+  fs::create_directory(folder);
+  std::ofstream(path) << "a new copy";
+  EXPECT_THAT(read, FailsWith(Errc::incompatible, "open the database again"));
+}
+
 TEST_F(Nodes, AWaitForTheQuorumIsNotBlamedOnTheDisk) {
   start_quorum();
   auto writer = std::async([&] { put_rows(a().db, "t", {{"key", "1"}}); });
@@ -943,6 +957,46 @@ TEST_F(Nodes, AnOnlookerSeesOnlyConfirmedCommitsAndGetsNoRound) {
   EXPECT_EQ(contents_of(reader.snapshot())["t"], (Rows{{"first", "row"}, {"new", "2"}}));
   EXPECT_EQ(reader.role().role, Role::standby);
   caught([&] { EXPECT_EQ(contents_of(std::move(old))["t"], first_rows_); }, Errc::snapshot_expired);
+}
+
+TEST_F(Nodes, AnOnlookersSnapshotOutlastsACheckpointThatBeganBeforeTheLogShowedAConfirmation) {
+  start_quorum();
+  a().put_deferred("first", "second");
+  a().confirm_all();
+  const std::unique_ptr<Child> sweeper = stop_child_at("checkpoint.before_reset", [&] {
+    Database::open(a_path_, node_options()).checkpoint();
+  });
+  const std::unique_ptr<Child> reader = stop_child_at("onlooker.awaits_confirmation", [&] {
+    Database onlooker = open_as_onlooker(a_path_, node_options());
+    EXPECT_EQ(contents_of(onlooker.snapshot())["t"], (Rows{{"first", "second"}}));
+  });
+  sweeper->resume();
+  EXPECT_TRUE(sweeper->succeeds());
+  a().put_deferred("first", "third");
+  a().confirm_all();
+  a().db.checkpoint();
+  reader->resume();
+  EXPECT_TRUE(reader->succeeds());
+}
+
+TEST_F(Nodes, AnOnlookerThatSleepsThroughAnUndoDoesNotShowTheCommitThatItAwaited) {
+  start_quorum();
+  a().put_deferred("undone", "1");
+  a().sync();
+  const std::unique_ptr<Child> reader = stop_child_at("onlooker.awaits_confirmation", [&] {
+    Database onlooker = open_as_onlooker(a_path_, node_options());
+    EXPECT_EQ(contents_of(onlooker.snapshot())["t"], (Rows{{"first", "row"}, {"new", "2"}}));
+  });
+  fail_over();
+  for (const char* value : {"0", "1", "2"}) {
+    b().put_deferred("new", value);
+    b().confirm_all();
+    a().follow(b());
+    a().confirm_all();
+    a().db.checkpoint();
+  }
+  reader->resume();
+  EXPECT_TRUE(reader->succeeds());
 }
 
 TEST_F(Nodes, AnOnlookerTakesNoSnapshotInsideACopyAndMaySleepThroughItsEnd) {
