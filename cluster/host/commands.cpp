@@ -184,7 +184,9 @@ std::string promote(const Target& target) {
     if (seeks_quorum(home))
       throw Refused(
           "this host's relay was given etcd, so it must not confirm commits alone; start that relay first");
-    return promote_host(home, engine);
+    std::string text = promote_host(home, engine);
+    home.remove(standbys_file_name);  // since its session may end with this command
+    return text;
   });
 }
 

@@ -32,10 +32,7 @@ Founding::Answers Founding::ask(const RelayOptions& options, uint64_t epoch) {
   } catch (const Refused& refused) {
     answers.etcd_failure = refused.what();
   }
-  for (const std::string& address : options.join) {
-    if (address != options.address && !answers.peers.contains(address))
-      answers.peers[address] = greet_as_primary(options, address, epoch);
-  }
+  answers.peers = greet_as_primary(options, epoch);
   return answers;
 }
 
@@ -44,7 +41,6 @@ bool Founding::tend(Time now) {
     if (now < ask_at_ || !engine_.has_database()) return false;
     RelayOptions asked = options_;
     asked.database = engine_.database_id();
-    asked.log = [](const std::string& /*line*/) {};
     for (const auto& [name, address] : home_.standbys()) asked.join.push_back(address);
     if (!is_candidate()) asked.join.clear();
     answers_ = std::async(std::launch::async, ask, std::move(asked), engine_.last().epoch);
@@ -52,7 +48,7 @@ bool Founding::tend(Time now) {
   if (answers_.wait_for(Time()) != std::future_status::ready) return false;
   ask_at_ = now + ask_gap;
   const Answers answers = answers_.get();
-  yield_if_replaced(answers);
+  if (is_candidate()) yield_if_replaced(home_, engine_, answers.peers, options_.log);
   if (answers.has_record) return true;
   const std::string before = std::exchange(obstacle_, obstacle_in(answers));
   if (obstacle_.empty()) {
@@ -65,20 +61,6 @@ bool Founding::tend(Time now) {
   }
   if (obstacle_ != before) options_.log(problem());
   return false;
-}
-
-// Epochs come from clocks, which may be wrong. So it yields to any primary whose place it is not known to have taken.
-void Founding::yield_if_replaced(const Answers& answers) {
-  const uint64_t epoch = engine_.last().epoch;
-  for (const auto& [address, theirs] : answers.peers) {
-    if (!theirs || !is_candidate()) continue;
-    if (theirs->epoch > epoch || (theirs->leads && !has_succeeded(home_, epoch, theirs->epoch))) {
-      options_.log(printable("'" + theirs->from +
-                             "' shows another primary, which may have been promoted later. " +
-                             demote_host(home_, engine_)));
-      engine_.stop_leading();
-    }
-  }
 }
 
 // Empty if there is none.

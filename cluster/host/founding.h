@@ -7,6 +7,7 @@
 #include <future>
 
 #include "host/home.h"
+#include "host/inquiry.h"
 #include "host/real_engine.h"
 #include "net/relay.h"
 
@@ -25,15 +26,14 @@ class Founding {
 
  private:
   struct Answers {
-    std::map<std::string, std::optional<Greeting>> peers;  // by address. Only a candidate asks them
-    std::unique_ptr<Etcd> etcd;                            // which has found a member that answers
+    Greetings peers;             // only a candidate asks them
+    std::unique_ptr<Etcd> etcd;  // which has found a member that answers
     bool has_record = false;
     std::string etcd_failure;
   };
 
   static Answers ask(const RelayOptions& options, uint64_t epoch);
   bool is_candidate() const;
-  void yield_if_replaced(const Answers& answers);
   std::string obstacle_in(const Answers& answers) const;
   void found(Etcd& etcd, uint64_t epoch_min);
 

@@ -128,10 +128,13 @@ std::map<Name, std::string> Home::standbys() const {
 
 void Home::add_standby(const Name& name, const std::string& address) const {
   replace(standby_file(name), address);
+  replace(standbys_file_name, "");
 }
 
 bool Home::remove_standby(const Name& name) const {
-  return remove(standby_file(name));
+  const bool was_known = remove(standby_file(name));
+  if (standbys().empty()) remove(standbys_file_name);
+  return was_known;
 }
 
 }  // namespace wharf::cluster

@@ -88,9 +88,14 @@ void check_no_peer_has_a_quorum(const RelayOptions& options) {
   }
 }
 
-std::optional<Greeting> greet_as_primary(const RelayOptions& options, const std::string& address,
-                                         uint64_t epoch) {
-  return greet(options, address, Purpose::found_quorum, epoch);
+Greetings greet_as_primary(RelayOptions options, uint64_t epoch) {
+  options.log = [](const std::string& /*line*/) {};
+  Greetings greetings;
+  for (const std::string& address : options.join) {
+    if (address != options.address && !greetings.contains(address))
+      greetings[address] = greet(options, address, Purpose::found_quorum, epoch);
+  }
+  return greetings;
 }
 
 std::string is_in_unlisted_quorum(const Name& peer) {

@@ -66,6 +66,7 @@ class RealEngine final : public Engine {
   // The first durably holds the writers of a primary, which leads on as after `stop_writers`. The second takes that back, in the same epoch.
   void suspend();
   void resume() { replica_.value().confirm_alone_again(); }
+  void keep_place() { replica_.value().keep_place(); }
 
   Point last() const override;
   uint64_t durable() const override { return has_history() ? replica_->durable() : 0; }
@@ -81,6 +82,7 @@ class RealEngine final : public Engine {
   bool allows_writes() const override { return is_draining_ || (replica_ && replica_->confirms_alone()); }
   void hold_writes() override { replica_.value().hold_writes(); }
   bool takes_writes() const override { return replica_ && replica_->takes_writes(); }
+  bool may_be_replaced() const override { return replica_ && replica_->may_be_replaced(); }
   void end_spare() override { end_spare_(); }
   std::optional<CopyPart> read_copy(const Name& standby, const CopyWish& wish, size_t bytes_max) override;
   std::optional<CopyPart> read_copy_ahead(const Name& standby) override;

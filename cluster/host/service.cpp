@@ -95,7 +95,8 @@ Service::Service(ServiceOptions options)
       relay_(relay_options(options_, engine_), engine_),
       desk_(home_),
       observer_(home_, engine_, relay_),
-      spare_(home_.database()) {
+      spare_(home_.database()),
+      roll_call_(home_, engine_, options_for_database(options_.relay, {})) {
   put_up_with([&] { home_.claim_name(); });
   put_up_with([&] { tend_rights(); });
   engine_.give_rights_by([this](const std::string& path) { give_peers_rights(path, relay_.conditions()); });
@@ -119,6 +120,8 @@ Service::Service(ServiceOptions options)
     founding_.emplace(home_, engine_, options_for_database(options_.relay, {}), options_.duty);
     relay_.step();  // so that its first greeting has its role
   }
+  // Or else the first open after a first standby has come would hold the session.
+  if (!engine_.has_quorum() && engine_.takes_writes()) engine_.keep_place();
   if (engine_.has_quorum()) relay_.await_etcd();  // of which a member tells it, if its home was lost
   engine_.start_ringing([this] { relay_.ring(); }, [this](const std::string& line) { relay_.log(line); });
 }
@@ -260,6 +263,7 @@ void Service::run() {
     put_up_with([&] { desk_.serve(std::bind_front(&Service::answer, this), now); });
     put_up_with([&] { enrol_if_due(now); });
     put_up_with([&] { yield_to_a_later_primary(); });
+    put_up_with([&] { roll_call_.tend(relay_.node().status(), now); });
     put_up_with([&] { tend_epochs(); });
     put_up_with([&] { mark_epoch_once(); });
     put_up_with([&] { spare_.tend(relay_, now); });
@@ -324,6 +328,7 @@ HostReport Service::report() {
     };
     report.problems.push_back(printable(caught(complain, Errc::busy).value().what()));
   }
+  if (engine_.may_be_replaced()) report.problems.push_back(roll_call_.problem());
   if (founding_) report.problems.push_back(founding_->problem());
   if (enrolment_ && relay_.record() == nullptr)
     report.problems.emplace_back("etcd has not listed this host yet");

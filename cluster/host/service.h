@@ -6,6 +6,7 @@
 #include "host/enrolment.h"
 #include "host/founding.h"
 #include "host/observer.h"
+#include "host/roll_call.h"
 #include "host/spare_process.h"
 
 namespace wharf::cluster {
@@ -56,6 +57,7 @@ class Service {
   Desk desk_;
   Observer observer_;
   SpareProcess spare_;
+  RollCall roll_call_;
   DiskProbe probe_{home_};
   std::optional<Founding> founding_;  // if the relay was given etcd, until the host is in a quorum
   uint32_t mode_ = 0;                 // as in Condition

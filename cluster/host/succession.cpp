@@ -3,6 +3,8 @@
 #include <iterator>
 #include <sstream>
 
+#include "base/scope_exit.h"
+
 namespace wharf::cluster {
 namespace {
 
@@ -56,6 +58,22 @@ std::optional<Yield> last_yield(const Home& home) {
   Yield yield;
   words >> yield.last.epoch >> yield.last.number >> yield.last.digest >> yield.to_epoch;
   return words ? std::optional(yield) : std::nullopt;
+}
+
+// Epochs come from clocks, which may be wrong. So it yields to any primary whose place it is not known to have taken.
+bool yield_if_replaced(const Home& home, RealEngine& engine, const Greetings& greetings,
+                       const CopyServer::Log& log) {
+  const uint64_t epoch = engine.last().epoch;
+  for (const auto& [address, theirs] : greetings) {
+    if (!theirs || (theirs->epoch <= epoch && (!theirs->leads || has_succeeded(home, epoch, theirs->epoch))))
+      continue;
+    const ScopeExit stop([&]() noexcept { engine.stop_leading(); });
+    log(printable("'" + theirs->from + "' shows another primary, which may have been promoted later. " +
+                  demote_host(home, engine)));
+    if (theirs->epoch > epoch) note_yield(home, {engine.last(), theirs->epoch});
+    return true;
+  }
+  return false;
 }
 
 void note_unseated(const Home& home, uint64_t own_epoch) {

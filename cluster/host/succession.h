@@ -2,6 +2,7 @@
 #pragma once
 
 #include "host/home.h"
+#include "host/inquiry.h"
 #include "host/real_engine.h"
 
 namespace wharf::cluster {
@@ -22,6 +23,9 @@ struct Yield {
 };
 void note_yield(const Home& home, const Yield& yield);
 std::optional<Yield> last_yield(const Home& home);
+// Demotes this primary if a greeting shows a later one, and says whether it did.
+bool yield_if_replaced(const Home& home, RealEngine& engine, const Greetings& greetings,
+                       const CopyServer::Log& log);
 
 // A primary is *unseated* when it stops confirming alone for a quorum's sake. Its files then no longer show that it was one.
 void note_unseated(const Home& home, uint64_t own_epoch);

@@ -50,6 +50,8 @@ class Engine {
   virtual bool allows_writes() const = 0;
   // Whether workers may order commits at this moment, whichever process has decided that.
   virtual bool takes_writes() const = 0;
+  // A primary of lagging standbys releases no reader, here or on a standby, while this holds.
+  virtual bool may_be_replaced() const { return false; }
   // Once this has returned, no spare that was running confirms a commit or releases a reader, wherever it was paused.
   virtual void end_spare() = 0;
 

@@ -160,6 +160,7 @@ void Leader::await_round(ReadQueue& reads, uint64_t ticket) {
 }
 
 void Leader::release_reads(const Context& context) {
+  if (context.engine.may_be_replaced()) return;
   const uint64_t round = answered_round(context);
   reads_.reach(round);
   context.engine.release_reads(reads_.released());

@@ -2,7 +2,7 @@
 
 Each was weighed again for 0.7. In each, two runs look the same to the host that must decide, and the promises ask for opposite answers.
 
-**A lagging primary that returns.** In one run `a` restarts while `b` is down. Lagging standbys promise that commits go on, which is why an operator chooses them.
+**A lagging primary that is cut off.** One that has restarted [now waits](returning-lagging-primary-confirmed.md). In one run `a` runs on while `b` is down. Lagging standbys promise that commits go on, which is why an operator chooses them.
 In the other, `b` was promoted and is cut off from `a`. `a` has the same disk and hears nothing in both, so it confirms in both. To wait for `b` is what a quorum does, and `init` now makes the operator choose.
 The commits are not overwritten: `a` is refused as `parted`, and keeps its files.
 

@@ -118,11 +118,14 @@ Lookout::Sight FileFollower::hold_newest() {
 // An undo may be among the records that are skipped meanwhile, but within one epoch a number names one commit.
 bool FileFollower::await_confirmation(LogPoint last, std::unique_lock<platform::Mutex>& lock) {
   const Region& region = log_.region();
-  const auto epoch = [&] { return node_settings(region).is_rewriting() ? 0 : region->node.epoch.load().value; };
+  const auto epoch = [&] {
+    return node_settings(region).is_rewriting() ? 0 : region->node.epoch.load().value;
+  };
   const uint64_t its_epoch = epoch();
   if (its_epoch == 0) return false;
   const Deadline patience(std::min<platform::Nanos>(confirmation_patience, options_.timeout.count()));
-  for (platform::Nanos nap = first_confirmation_nap; confirmed(region).position < last.position; nap += nap / 4) {
+  for (platform::Nanos nap = first_confirmation_nap; confirmed(region).position < last.position;
+       nap += nap / 4) {
     if (patience.passed()) stalled_at_ = confirmed(region).position;
     if (stalled_at_ == confirmed(region).position || !has_session()) return false;
     lock.unlock();

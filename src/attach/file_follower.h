@@ -73,9 +73,9 @@ class FileFollower final : public Lookout {
   Needs needs_ = Needs::commits;           // of its caller
   bool last_look_counted_ = false;
   bool needs_log_ = false;
-  LogPosition floor_{};           // of the mark that counted then
+  LogPosition floor_{};                    // of the mark that counted then
   std::optional<LogPosition> stalled_at_;  // what was confirmed when a wait for more was in vain
-  bool has_checked_end_ = false;  // of this log, as a recovery would
+  bool has_checked_end_ = false;           // of this log, as a recovery would
 };
 
 }  // namespace wharf

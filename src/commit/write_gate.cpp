@@ -13,7 +13,20 @@ constexpr uint64_t tail_share_max = 4;  // of the log's cap, which must have roo
 
 }  // namespace
 
+void WriteGate::await_roll_call(const Deadline& deadline) const {
+  for (const Bell bell(node_.role_bell);;) {
+    const uint32_t signal = bell.signal();
+    if (!may_be_replaced(region_)) return;
+    reached("node.awaits_roll_call");
+    deadline.check(region_.path(),
+                   "this host's relay to hear from each standby that none was promoted; start the relay, "
+                   "and see `wharf cluster status`");
+    bell.wait(signal, deadline.nap(Deadline::poll_interval));
+  }
+}
+
 void WriteGate::await_open(Tenure began_in, const Deadline& deadline) const {
+  await_roll_call(deadline);
   const Bell bell(node_.role_bell);
   // The relay's clock may be ahead of ours, in another time namespace.
   for (platform::Nanos began = platform::now();;) {

@@ -84,10 +84,13 @@ void remove_marks(const Path& main, const File* file, const char* kind) {
   }
 }
 
-bool is_claimed_by_relay(const Path& main) {
+bool has_relays_note(const Path& main, const char* name) {
   const Path directory = relay_directory_of(main);
-  return platform::size_of(concat(directory, "/", host_file_name)) &&
-         !platform::may_be_a_strangers(directory);
+  return platform::size_of(concat(directory, "/", name)) && !platform::may_be_a_strangers(directory);
+}
+
+bool is_claimed_by_relay(const Path& main) {
+  return has_relays_note(main, host_file_name);
 }
 
 bool has_vanished(const Path& main) {
@@ -144,6 +147,10 @@ Path quorum_file_path(const Path& main) {
 
 Path relay_directory_of(const Path& main) {
   return main.with_name(concat(".", main.name(), "-relay"));
+}
+
+bool has_had_standbys(const Path& main) {
+  return has_relays_note(main, standbys_file_name);
 }
 
 void check_may_create(const Path& main) {

@@ -17,6 +17,9 @@ platform::Path quorum_file_path(const platform::Path& main);
 // The relay of any cluster keeps this file in its directory, even before it knows which database it is to copy.
 inline constexpr const char* host_file_name = "host";
 platform::Path relay_directory_of(const platform::Path& main);
+// And it keeps this one while it remembers lagging standbys, any of which may be promoted.
+inline constexpr const char* standbys_file_name = "has-standbys";
+bool has_had_standbys(const platform::Path& main);
 
 // Errc::not_found if that name has no database, and belongs to a cluster. An empty one would answer in the cluster's place.
 void check_may_create(const platform::Path& main);

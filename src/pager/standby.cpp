@@ -64,7 +64,9 @@ void await_members_files(const Pager& pager, bool is_relay) {
 // The host's relay has gone on to the new file. That is in this handle's folder, or in one that has taken the folder's place.
 void check_is_not_replaced(const FileSet& files) {
   const platform::FileIdentity own = files.main().status().identity;
-  const auto is_another = [&](const platform::Path& path) { return platform::identity_at(path).value_or(own) != own; };
+  const auto is_another = [&](const platform::Path& path) {
+    return platform::identity_at(path).value_or(own) != own;
+  };
   if (!is_another(files.path()) && !is_another(files.path().text())) return;
   fail(Errc::incompatible, files.path(),
        "is no longer the file that this handle opened, and no relay answers for that one; close the handle, "
@@ -98,6 +100,7 @@ void check_can_settle(const Pager& pager) {
 
 void await_latest(const Pager& pager, const Deadline& deadline) {
   const Region& region = pager.log().region();
+  WriteGate(pager.log()).await_roll_call(deadline);
   if (!awaits_relay(region)) return;
   if (pager.files().lookout() != nullptr) fail_cannot_ask(pager, "the cluster which commit is the latest");
   NodeState& node = region->node;
@@ -141,6 +144,16 @@ void await_membership(const Pager& pager, const Location& location) {
 
 void await_membership_for_final_answer(const Pager& pager) {
   if (opens_any_files(pager)) await_members_files(pager, false);
+  if (may_be_replaced(pager.log().region())) WriteGate(pager.log()).await_roll_call(pager.deadline());
+}
+
+void ask_if_replaced(const Pager& pager) {
+  const Region& region = pager.log().region();
+  if (!is_node(region) || !node_settings(region).is_member() || needs_rounds(region) ||
+      pager.log().is_followed())
+    return;
+  if (region->node.read_ticket.load() == 0 && has_had_standbys(pager.files().path()))
+    take_read_ticket(region->node);
 }
 
 RoleInfo role_of(const Log& log) {

@@ -13,6 +13,9 @@ void await_membership(const Pager& pager, const Location& location);
 // That reader waits here instead, before it is told which commit is the latest, or that one was lost.
 void await_membership_for_final_answer(const Pager& pager);
 
+// For an open too. A lagging standby may have been promoted while its primary had no session, so that asks for a round first.
+void ask_if_replaced(const Pager& pager);
+
 RoleInfo role_of(const Log& log);
 bool wait_until_primary(Pager& pager, const Deadline& deadline);
 
@@ -26,7 +29,8 @@ void await_latest(const Pager& pager, const Deadline& deadline);
 template <class Pin>
 void pin_latest(const Pager& pager, const Pin& pin) {
   const auto ask = [&] {
-    if (awaits_relay(pager.log().region())) await_latest(pager, pager.deadline());
+    const Region& region = pager.log().region();
+    if (may_be_replaced(region) || awaits_relay(region)) await_latest(pager, pager.deadline());
   };
   const bool looks_on = pager.log().is_followed();
   if (!looks_on) ask();

@@ -274,7 +274,7 @@ Place Replica::begin_epoch(uint64_t epoch, Confirming confirming) {
   const Place first{epoch, parts.recorder.committer().number(), digest};
   parts.flush_later();
   if (!alone) return first;
-  Bell(parts.node.role_bell).ring();
+  keep_place();
   parts.recorder.sync();
   return first;
 }
@@ -311,6 +311,17 @@ void Replica::confirm_alone_again() {
   if (confirms_alone()) return;
   parts_->recorder.change_durably(
       [](NodeRecord& node) { node.settings.flags |= NodeSettings::confirms_alone; });
+  Bell(parts_->node.role_bell).ring();
+}
+
+bool Replica::may_be_replaced() const {
+  return wharf::may_be_replaced(parts_->region);
+}
+
+// The first round is skipped if nobody has asked for it, so a death half-way releases no later reader.
+void Replica::keep_place() {
+  parts_->node.read_ticket.raise(1);
+  release_reads(1);
   Bell(parts_->node.role_bell).ring();
 }
 

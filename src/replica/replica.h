@@ -110,6 +110,9 @@ class Replica {
   bool confirms_alone() const;
   // For a primary that confirmed alone until its writes were forbidden, and has followed nobody since. It waits for a sync.
   void confirm_alone_again();
+  // As in shared/node.h. The second call ends that for this session, and so does a promotion, or any release of reads.
+  bool may_be_replaced() const;
+  void keep_place();
   // Forbids writes, and makes plain snapshots ask the relay for the latest commit, until the next promotion. It waits for a sync.
   void join_quorum();
   bool has_quorum() const;

@@ -58,6 +58,15 @@ inline bool awaits_relay(const Region& region) {
   return is_node(region) && !node_settings(region).has(NodeSettings::confirms_alone);
 }
 
+// Whether it confirms alone, but may have been replaced while nobody had it open. It then neither answers nor takes writes until
+// the session's first round has been answered (pager/standby.h).
+inline bool may_be_replaced(const Region& region) {
+  if (!is_node(region)) return false;
+  const NodeSettings settings = node_settings(region);
+  return settings.has(NodeSettings::confirms_alone) && settings.is_member() &&
+         region->node.released_ticket.load() == 0 && region->node.read_ticket.load() != 0;
+}
+
 // Whether a rewrite has taken back the state at that position, or was half done there.
 enum class Rewritten { no, yes, maybe };
 inline Rewritten was_rewritten(const Region& region, LogPosition position) {

@@ -72,12 +72,14 @@ TEST_F(ClusterArchive, TakesTheLatestCommitFromThePrimaryThatAnOldOneGaveWayTo) 
   a_.stop();
   b_.stop();
   const State given_up = write();
+  Database program = a_.open();  // so that host has no cause to doubt its place
   database_.reset();
   b_.expect_command({"promote", "--accept-loss"}, 0, "is the primary now");
   path_ = b_.path();
   const State newest = write();
   take_base();
   expect_command({"archive", "base", a_.path(), place_}, 0);
+  program.close();
   expect_command(restoring("latest"), 2, given_up.point);  // either may be a copy for a drill
 
   b_.start();

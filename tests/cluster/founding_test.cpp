@@ -130,8 +130,10 @@ TEST_F(Founding, ALaterPrimaryLeavesAQuorumAloneThatHasShrunkToOneVoter) {
 }
 
 TEST_F(Founding, APrimaryThatWaitsSendsItsCommitsAndIsHeard) {
+  Database program = a_.open();
   stop_all();
-  a_.open().table("second");
+  program.table("second");
+  program.close();
   start_with_etcd(a_);
   start(b_, {"--etcd", etcd_.options().endpoints.front(), "--failover-after", "3600"});
   b_.await_status(1, "following");
@@ -176,6 +178,7 @@ TEST_F(Founding, RelaysThatAreStartedWithoutEtcdAgainGoOnAsBefore) {
   EXPECT_EQ(a_.open().role().epoch, epoch);
   a_.open().table("second");
   EXPECT_TRUE(b_.open().snapshot().find_table("second"));
+  const Database program = a_.open();
   a_.kill();
   a_.open().table("third");
 }
@@ -187,6 +190,7 @@ TEST_F(Founding, AStandbyWhoseEtcdHasNoQuorumStopsNoCommitAndGoesOnFollowing) {
   b_.await_status(1, "following");
   a_.open().table("second");
   EXPECT_TRUE(b_.open().snapshot().find_table("second"));
+  const Database program = a_.open();
   a_.stop();
   a_.open().table("third");
 }
@@ -208,8 +212,10 @@ TEST_F(Founding, AStandbyThatWasGivenEtcdIsPromotedIntoAQuorum) {
 }
 
 TEST_F(Founding, APromotionSparesThePrimaryTheWaitForALostHost) {
+  Database program = a_.open();
   stop_all();
-  a_.open().table("second");
+  program.table("second");
+  program.close();
   for (Site* host : {&a_, &b_}) start_with_etcd(*host);
   a_.await_status(1, c_.address() + " does not answer");
   a_.expect_command({"promote", "--accept-loss"}, 0, "once a second host");

@@ -144,6 +144,7 @@ TEST_F(Standbys, CatchUpFromTheKeptLogAfterManyResetsAndARestartOfEverything) {
   pass_resets(primary_, 10);
   a_.stop();
   primary_.close();
+  a_.expect_command({"promote", "--accept-loss"}, 0, "is the primary already");
   primary_ = create_small(a_.path());
   pass_resets(primary_, 10);
   start_and_await({&b_});
@@ -309,6 +310,67 @@ TEST_F(Standbys, AHistoryThatHasPartedIsRefusedAndKept) {
   fs::remove(a_.path());  // and its log stays behind
   a_.start();
   workload_.await_newest(a_);
+}
+
+// The primary has had two standbys. Now no relay runs, and nobody has it open.
+class ReturningPrimary : public Standbys {
+ protected:
+  ReturningPrimary() {
+    start_and_await({&b_, &c_});
+    a_.await_status(0, "c at");
+    for (Site* host : {&a_, &b_, &c_}) host->kill();
+    primary_.close();
+  }
+
+  void expect_held() {
+    const Database first = a_.open();
+    Database hasty = Database::open(a_.path(), {.timeout = std::chrono::milliseconds(200)});
+    EXPECT_EQ(error_of([&] { hasty.update([](Transaction& each) { each.create_table("stray"); }); }),
+              Errc::busy);
+    EXPECT_EQ(error_of([&] { (void)hasty.snapshot(); }), Errc::busy);
+    EXPECT_FALSE(hasty.wait_until_primary({}));
+    Snapshot local = hasty.snapshot(Freshness::local());
+    EXPECT_NO_THROW(workload_.state_of(local, workload_.newest()));
+  }
+};
+
+TEST_F(ReturningPrimary, ConfirmsNothingIfAStandbyWasPromotedAndThenFollowsThat) {
+  b_.expect_command({"promote", "--accept-loss"}, 0, "is the primary now");
+  expect_held();
+  a_.start();
+  c_.start();
+  a_.await_status(1, "until these follow it: b.");
+  expect_held();
+  EXPECT_EQ(
+      error_of([&] { (void)Database::open(c_.path(), {.timeout = std::chrono::seconds(1)}).snapshot(); }),
+      Errc::busy);
+  b_.start();
+  EXPECT_EQ(error_of_a_write(a_), Errc::not_primary);
+  Database heir = b_.open();
+  workload_.write(heir, 3);
+  for (Site* host : {&a_, &c_}) workload_.await_newest(*host);
+}
+
+TEST_F(ReturningPrimary, GoesOnOnceEveryStandbyFollowsAndThenNeedsNone) {
+  primary_ = a_.open();
+  for (Site* host : {&a_, &b_, &c_}) host->start();
+  workload_.write(primary_, 3);
+  for (Site* host : {&a_, &b_, &c_}) host->kill();
+  EXPECT_EQ(error_of_a_write(a_), std::nullopt);
+}
+
+TEST_F(ReturningPrimary, GoesOnOnceItIsPromoted) {
+  a_.start();
+  a_.await_status(1, "until these follow it: b, c.");
+  a_.expect_command({"promote", "--accept-loss"}, 0, "is the primary already");
+  EXPECT_EQ(error_of_a_write(a_), std::nullopt);
+}
+
+TEST_F(ReturningPrimary, GoesOnOnceItsStandbysAreRemoved) {
+  a_.expect_command({"remove", "b"}, 0, "forgotten");
+  expect_held();
+  a_.expect_command({"remove", "c"}, 0, "forgotten");
+  EXPECT_EQ(error_of_a_write(a_), std::nullopt);
 }
 
 TEST_F(Standbys, MistakesAreRefusedWithTheirCauses) {

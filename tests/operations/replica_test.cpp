@@ -963,9 +963,8 @@ TEST_F(Nodes, AnOnlookersSnapshotOutlastsACheckpointThatBeganBeforeTheLogShowedA
   start_quorum();
   a().put_deferred("first", "second");
   a().confirm_all();
-  const std::unique_ptr<Child> sweeper = stop_child_at("checkpoint.before_reset", [&] {
-    Database::open(a_path_, node_options()).checkpoint();
-  });
+  const std::unique_ptr<Child> sweeper =
+      stop_child_at("checkpoint.before_reset", [&] { Database::open(a_path_, node_options()).checkpoint(); });
   const std::unique_ptr<Child> reader = stop_child_at("onlooker.awaits_confirmation", [&] {
     Database onlooker = open_as_onlooker(a_path_, node_options());
     EXPECT_EQ(contents_of(onlooker.snapshot())["t"], (Rows{{"first", "second"}}));
