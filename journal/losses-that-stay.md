@@ -40,7 +40,7 @@ The bound is on what must be remembered. The snapshot may fall between any two c
 commit *n* of the other only if each commit draws a random number, which its ticket carries. To judge any old ticket, the database must then keep all those numbers. At 8 bytes each and 25,000 commits a second, that is 17 GB a day,
 and a token of 64 bits has no room for them. A new epoch each minute would cost little, but would still confirm the tickets of up to a minute. Neither was built.
 
-It has no script, since it needs a hypervisor.
+`standbys/rolled-back-machine-confirms-an-undone-ticket` shows it with no hypervisor: it puts a paused program's files and shared memory back.
 
 ## A write under way
 

@@ -41,6 +41,7 @@
 #define REACH 25                   /* no mistake: a commit succeeds after an undo, in the last epoch */
 #define REACH_AFTER_LOSS 26        /* no mistake: a node that forgot a commit is elected by a mere majority */
 #define NO_ROUND_AFTER_SYNC 27     /* a primary's own sync counts at once */
+#define LINKS_OUTLIVE_RESTORE 28   /* no mistake, but an open bug: a restored standby's links are still alive */
 
 #ifndef BUG
 #define BUG 0
@@ -227,7 +228,7 @@ end: do
        (i < 2 || CHANGES || losses) ->  /* 1 and 2 begin alike */
        imaged = i; copy(3, i); skip }
   :: d_step { may_lose(i) && imaged == i -> copy(i, 3); count_loss(i);
-       if :: MEMORY -> n[i].ghost = 1; n[i].proven = (n[i].role >= LEADING -> n[i].durable : 0); tidy() :: else -> new_session(i, bug(OLD_DISK_VOTES)) fi }
+       if :: MEMORY -> n[i].ghost = !(bug(LINKS_OUTLIVE_RESTORE) && n[i].role == STANDBY); n[i].proven = (n[i].role >= LEADING -> n[i].durable : 0); tidy() :: else -> new_session(i, bug(OLD_DISK_VOTES)) fi }
   :: d_step { may_lose(i) && MEMORY != 1 -> cut(i, 0); n[i].confirmed = 0; count_loss(i); new_session(i, bug(EMPTY_DISK_VOTES)) }
   /* Clients. A standby's fresh read is this, and then a wait until it has confirmed as much. */
   :: d_step { CLIENTS == 1 && round_epoch == 0 && (n[i].role == OPEN || bug(READ_BEFORE_OPEN) && n[i].role == LEADING) ->
