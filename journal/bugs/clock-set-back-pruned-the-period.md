@@ -18,3 +18,4 @@
 
 **Left.** A leap forward looks like a time with no archiver. So a clock that is ahead prunes early, as does one that is first set far back and then partly forward.
 A commit that is dated too early, but still after its parent, cannot be told from a true one after a clock that had jumped ahead.
+The script is `archive/clock-that-is-ahead-prunes-early`.

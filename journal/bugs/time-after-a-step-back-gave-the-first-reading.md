@@ -11,3 +11,4 @@
 **Test.** `Archive.LetsItsLastCommitAnswerFromTheTimeThatTheClockFellTo`, seen to fail without the fix.
 
 **Cost.** Up to one round of times that came only once may be refused. Times that came again while no archiver ran still have only their first reading.
+The script is `archive/time-that-came-twice-unseen-gives-the-first`.
