@@ -452,3 +452,82 @@ testOnDatabase('without a majority, queued commits do not time out one by one', 
   await db.close();
   assert.ok(runs < 10, `${runs} runs`);
 });
+
+testOnDatabase('a walk keeps the range that it was called with', async ({ db, table }) => {
+  const ships = await db.records('ships', 'name text primary key, port blob, index(port)');
+  await db.update((txn) => {
+    for (const name of 'ab') {
+      txn.put(table, name, '');
+      ships.insert(txn, { name, port: Buffer.from(name) });
+    }
+  });
+  db.read((snapshot) => {
+    const port = Buffer.from('a');
+    const where = { name: 'a' };
+    const rows = [snapshot.keys(table, { prefix: port }), snapshot.scan(table, { prefix: port })];
+    const queries = [{ where }, { where: { port } }, { orderBy: 'port', begin: port, through: port }];
+    const found = queries.map((query) => ships.find(snapshot, query));
+    port.write((where.name = 'b'));
+    assert.deepEqual(rows.flatMap(texts), ['a', 'a,']);
+    assert.deepEqual(
+      found.flatMap((records) => Array.from(records, ({ name }) => name)),
+      ['a', 'a', 'a'],
+    );
+  });
+});
+
+testOnDatabase('a batch takes each write as it is yielded', async (fixture) => {
+  const { db, table } = fixture;
+  /** @returns {Generator<import('wharfdb').Write>} */
+  function* writes() {
+    const bytes = Buffer.alloc(1);
+    for (const name of 'ab') yield { type: 'put', table, key: bytes.fill(name), value: bytes };
+  }
+  await db.batch(writes());
+  assert.deepEqual(
+    db.read((snapshot) => texts(snapshot.scan(table))),
+    ['a,a', 'b,b'],
+  );
+});
+
+testOnDatabase('a walk that has failed never says that it is done', async ({ db, table }) => {
+  const ships = await db.records('ships', 'name text primary key');
+  for (const walk of db.read((snapshot) => [
+    snapshot.keys(table),
+    snapshot.scan(table),
+    ships.find(snapshot),
+  ])) {
+    assert.throws(() => walk.next(), { code: 'WHARF_INVALID_ARGUMENT' });
+    assert.throws(() => [...walk], { code: 'WHARF_INVALID_ARGUMENT' });
+  }
+});
+
+testOnDatabase('a commit from inside a body is refused', async (fixture) => {
+  const { db, table } = fixture;
+  const other = db.begin();
+  other.put(table, 'begun', '');
+  const refusals = await db.update((txn) => {
+    txn.put(table, 'own', '');
+    const calls = [
+      db.put(table, 'put', ''),
+      db.update((inner) => inner.put(table, 'inner', '')),
+      other.commit(),
+    ];
+    return calls.map((call) => assert.rejects(call, { code: 'WHARF_INVALID_ARGUMENT' }));
+  });
+  await Promise.all(refusals);
+  assert.throws(() => other.get(table, 'begun'), { code: 'WHARF_INVALID_ARGUMENT' });
+  await db.put(table, 'later', '');
+  assert.deepEqual(keysIn(fixture), ['later', 'own']);
+});
+
+testOnDatabase('a feed keeps the point that it was called with', async ({ db, table, path }) => {
+  await promisify(execFile)(String(process.env.WHARF_COMMAND), ['feed', 'enable', path, 't']);
+  const now = () => db.read((snapshot) => snapshot.point());
+  const after = now();
+  const feed = db.feed(after);
+  await db.put(table, 'first', '');
+  Object.assign(after, now());
+  await db.put(table, 'second', '');
+  assert.equal(String([...(await feed.next()).value.changes()][0].key), 'first');
+});

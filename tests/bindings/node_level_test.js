@@ -21,3 +21,14 @@ test('a seek outside the range ends the iterator', async (t) => {
   }
   await level.close();
 });
+
+test('a clear keeps the range that it was called with', async (t) => {
+  const level = new WharfLevel(join(folder, 'clear.db'));
+  await level.batch([...'345'].map((key) => ({ type: 'put', key, value: key })));
+  const gte = Buffer.from('5');
+  const cleared = level.clear({ gte, keyEncoding: 'buffer' });
+  gte.write('3');
+  await cleared;
+  t.same(await level.keys().all(), ['3', '4']);
+  await level.close();
+});

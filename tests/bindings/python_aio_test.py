@@ -7,6 +7,7 @@ import tempfile
 import threading
 import unittest
 from pathlib import Path
+from typing import Any
 from unittest import mock
 
 import wharf
@@ -287,6 +288,21 @@ class Aio(unittest.IsolatedAsyncioTestCase):
         await asyncio.to_thread(self.db.blocking.disable_feed)
         with self.assertRaisesRegex(wharf.Error, "feed"):
             await waiter
+
+    async def test_a_wait_keeps_the_key_that_it_was_called_with(self):
+        key = bytearray(b"a")
+        wait = self.db.wait_for_change(self.table, self.db.snapshot().position(), key=key)
+        key[:] = b"b"
+        await self.put(b"a")
+        await asyncio.wait_for(wait, 60)
+
+    async def test_a_feed_keeps_the_point_that_it_was_called_with(self):
+        after: Any = list(self.db.blocking.enable_feed("t"))
+        feed = self.db.feed(after)
+        await self.put(b"first")
+        after[:] = self.db.snapshot().point()
+        await self.put(b"second")
+        self.assertEqual([change.key for change in await anext(feed)], [b"first"])
 
     async def test_a_bad_wait_raises_its_cause(self):
         with self.assertRaisesRegex(wharf.NotFoundError, "no table"):

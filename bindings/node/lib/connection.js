@@ -15,6 +15,7 @@ function interruption() {
 class Connection {
   handle;
   isOpen = true; // until nothing native is left of it
+  isInBody = false;
   #calls = new Map();
   #lastCall = 0;
   #tasks = new Set(); // that a close lets finish
@@ -31,6 +32,7 @@ class Connection {
   }
 
   commit(start, ...parameters) {
+    this.#checkOutsideBody();
     return this.inOwnThread(start, ...parameters);
   }
 
@@ -40,6 +42,7 @@ class Connection {
 
   // `body` gets a transaction's number. What it throws may rest on commits that are not durable yet, so that waits too.
   async update(body) {
+    this.#checkOutsideBody();
     const call = { body, context: new AsyncResource('wharf.update'), run: undefined };
     await this.#track(() => this.#begin(call, native.update, []));
     if (call.run.threw) throw call.run.error;
@@ -88,12 +91,24 @@ class Connection {
 
   runBody(number, transaction) {
     const call = this.#calls.get(number);
+    this.isInBody = true;
     try {
       call.run = { result: call.context.runInAsyncScope(call.body, undefined, transaction) };
     } catch (error) {
       call.run = { threw: true, error };
     }
+    this.isInBody = false;
     native.endBody(this.handle, call.run.threw === true);
+  }
+
+  // The engine's own check goes by thread, and a body runs on another than its update.
+  #checkOutsideBody() {
+    if (!this.isInBody) return;
+    throw failure(
+      'WHARF_INVALID_ARGUMENT',
+      'this is the body of an update on the same database, and each rerun of it would commit again; ' +
+        "write through the body's own transaction, or commit after the update",
+    );
   }
 
   async #track(start) {

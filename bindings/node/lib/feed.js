@@ -3,10 +3,10 @@
 
 const { setImmediate } = require('node:timers/promises');
 const { failure, native } = require('./connection');
+const { keepingFailure } = require('./walks');
 
-async function* follow(connection, after, signal) {
-  const feed = await connection.inOwnThread(native.openFeed, after.epoch, after.number);
-  let { epoch, number } = after;
+async function* follow(connection, epoch, number, signal) {
+  const feed = await connection.inOwnThread(native.openFeed, epoch, number);
   let walks = 0; // only the newest has the feed's place
 
   function* changesOf(commitNumber) {
@@ -34,7 +34,8 @@ async function* follow(connection, after, signal) {
         continue;
       }
       ({ epoch, number } = commit.point);
-      yield { ...commit, changes: changesOf.bind(undefined, number) };
+      const changes = changesOf.bind(undefined, number);
+      yield { ...commit, changes: () => keepingFailure(changes()) };
       await setImmediate(); // or a backlog would keep the loop to itself
     }
   } finally {

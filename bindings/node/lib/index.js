@@ -4,7 +4,7 @@
 const { isGeneratorObject } = require('node:util').types;
 const { Connection, native } = require('./connection');
 const { follow } = require('./feed');
-const { boundsOf, checkNames, keyAfter } = require('./ranges');
+const { boundsOf, checkNames, copyOf, keyAfter } = require('./ranges');
 const { Records } = require('./records');
 const { reportOf } = require('./reports');
 const { OpenTransaction, Snapshot, Transaction, View } = require('./transactions');
@@ -70,9 +70,10 @@ function runNow(work, argument, view) {
   }
 }
 
+// An iterable may use the same bytes for its next write.
 function writeOf({ type, table, key, value }) {
   if (type !== 'put' && type !== 'erase') throw new TypeError('the type of a write must be "put" or "erase"');
-  return type === 'put' ? [table, key, value] : [table, key];
+  return type === 'put' ? [table, copyOf(key), copyOf(value)] : [table, copyOf(key)];
 }
 
 class Database {
@@ -148,7 +149,7 @@ class Database {
 
   feed(after, options = {}) {
     checkNames(options, ['signal']);
-    return follow(this.#connection, after, options.signal);
+    return follow(this.#connection, after.epoch, after.number, options.signal);
   }
 
   async stats() {

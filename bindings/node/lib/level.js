@@ -4,12 +4,12 @@
 const { existsSync } = require('node:fs');
 const { AbstractIterator, AbstractLevel, AbstractSnapshot } = require('abstract-level');
 const { open } = require('./index');
-const { intersect, keyAfter } = require('./ranges');
+const { copyOf, intersect, keyAfter } = require('./ranges');
 
 const bytesPerBatch = 1 << 20;
 
 function boundsOf({ gt, gte, lt, lte }) {
-  return [gte ?? (gt && keyAfter(gt)), lte ? keyAfter(lte) : lt];
+  return [gte ?? (gt && keyAfter(gt)), lte ? keyAfter(lte) : lt].map(copyOf);
 }
 
 class LevelSnapshot extends AbstractSnapshot {
@@ -26,6 +26,7 @@ class LevelSnapshot extends AbstractSnapshot {
 class LevelIterator extends AbstractIterator {
   #table;
   #options;
+  #bounds;
   #snapshot;
   #rows;
 
@@ -34,7 +35,8 @@ class LevelIterator extends AbstractIterator {
     this.#table = table;
     this.#options = options;
     this.#snapshot = snapshot;
-    this.#start(boundsOf(options));
+    this.#bounds = boundsOf(options);
+    this.#start(this.#bounds);
   }
 
   async _next() {
@@ -56,7 +58,7 @@ class LevelIterator extends AbstractIterator {
   _seek(target) {
     const from = this.#options.reverse ? [undefined, keyAfter(target)] : [target, undefined];
     this.#rows.return();
-    const bounds = boundsOf(this.#options);
+    const bounds = this.#bounds;
     const [begin, end] = intersect(bounds, [target, keyAfter(target)]);
     this.#start(Buffer.compare(begin, end) < 0 ? intersect(bounds, from) : [target, target]);
   }
@@ -71,17 +73,11 @@ class LevelIterator extends AbstractIterator {
     this.#rows = this.#snapshot[this.#options.values ? 'scan' : 'keys'](this.#table, range);
   }
 
-  // A scan that has failed says that it is done, which must not pass for the end of the range.
   #nextEntry() {
-    if (this.#rows.failure) throw this.#rows.failure;
-    try {
-      const { done, value: row } = this.#rows.next();
-      if (done) return undefined;
-      const [key, value] = this.#options.values ? row : [row, undefined];
-      return [this.#options.keys ? key : undefined, value];
-    } catch (error) {
-      throw (this.#rows.failure = error);
-    }
+    const { done, value: row } = this.#rows.next();
+    if (done) return undefined;
+    const [key, value] = this.#options.values ? row : [row, undefined];
+    return [this.#options.keys ? key : undefined, value];
   }
 }
 

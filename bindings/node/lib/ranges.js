@@ -1,9 +1,16 @@
 // Ranges of keys.
 'use strict';
 
+const { isUint8Array } = require('node:util').types;
+
 function toBuffer(bytes) {
   if (typeof bytes === 'string' || bytes instanceof Uint8Array) return Buffer.from(bytes);
   throw new TypeError('a bound must be a string, a Buffer or a Uint8Array');
+}
+
+// For a value that is used later, when the caller may have changed its bytes.
+function copyOf(value) {
+  return isUint8Array(value) ? Buffer.from(value) : value;
 }
 
 function keyAfter(key) {
@@ -52,4 +59,4 @@ function limitOf({ limit = Infinity }) {
   throw new TypeError('a limit must be a whole number, and not negative');
 }
 
-module.exports = { boundsOf, checkNames, intersect, isPlainObject, keyAfter, limitOf, toBuffer };
+module.exports = { boundsOf, checkNames, copyOf, intersect, isPlainObject, keyAfter, limitOf, toBuffer };

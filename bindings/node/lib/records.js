@@ -2,8 +2,9 @@
 'use strict';
 
 const { native } = require('./connection');
-const { checkNames, isPlainObject, limitOf } = require('./ranges');
+const { checkNames, copyOf, isPlainObject, limitOf } = require('./ranges');
 const { viewOf } = require('./transactions');
+const { keepingFailure } = require('./walks');
 
 function keyOf(key) {
   return Array.isArray(key) ? [...key] : [key];
@@ -11,7 +12,7 @@ function keyOf(key) {
 
 function conditionsOf(where) {
   if (!isPlainObject(where)) throw new TypeError('`where` must be a plain object, by column');
-  return entriesOf(where);
+  return entriesOf(where).map(([column, value]) => [column, copyOf(value)]);
 }
 
 function entriesOf(fields) {
@@ -42,30 +43,11 @@ class Records {
     return this.#call(snapshot, native.getRecord, keyOf(key));
   }
 
-  *find(snapshot, query = {}) {
+  find(snapshot, query = {}) {
     checkNames(query, ['where', 'orderBy', 'begin', 'end', 'through', 'reverse', 'limit']);
     const { where = {}, orderBy = '', begin, end, through, reverse } = query;
-    const limit = limitOf(query);
-    const view = viewOf(snapshot);
-    const found = this.#call(
-      snapshot,
-      native.findRecords,
-      conditionsOf(where),
-      orderBy,
-      begin,
-      end,
-      through,
-      reverse,
-    );
-    try {
-      for (let count = 0; count < limit; ++count) {
-        const record = view.call(native.nextFound, found);
-        if (record === undefined) return;
-        yield record;
-      }
-    } finally {
-      view.release(native.closeFound, found);
-    }
+    const search = [conditionsOf(where), orderBy, ...[begin, end, through].map(copyOf), reverse];
+    return keepingFailure(this.#found(snapshot, search, limitOf(query)));
   }
 
   insert(transaction, fields) {
@@ -94,6 +76,20 @@ class Records {
 
   drop(transaction) {
     this.#call(transaction, native.dropRecords);
+  }
+
+  *#found(snapshot, search, limit) {
+    const view = viewOf(snapshot);
+    const found = this.#call(snapshot, native.findRecords, ...search);
+    try {
+      for (let count = 0; count < limit; ++count) {
+        const record = view.call(native.nextFound, found);
+        if (record === undefined) return;
+        yield record;
+      }
+    } finally {
+      view.release(native.closeFound, found);
+    }
   }
 
   #call(snapshot, method, ...parameters) {

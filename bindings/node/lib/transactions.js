@@ -3,6 +3,7 @@
 
 const { failure, native } = require('./connection');
 const { boundsOf, limitOf } = require('./ranges');
+const { keepingFailure } = require('./walks');
 
 // The native half of a snapshot or a transaction.
 class View {
@@ -89,11 +90,14 @@ class Snapshot {
     this.close();
   }
 
-  *#walk(table, options, wantsValue) {
-    const view = this.#view;
+  #walk(table, options, wantsValue) {
     const bounds = boundsOf(options, 'reverse', 'limit');
-    const limit = limitOf(options);
-    const [start, step] = options.reverse ? [native.last, native.previous] : [native.first, native.next];
+    return keepingFailure(this.#rows(table, bounds, options.reverse, limitOf(options), wantsValue));
+  }
+
+  *#rows(table, bounds, reverse, limit, wantsValue) {
+    const view = this.#view;
+    const [start, step] = reverse ? [native.last, native.previous] : [native.first, native.next];
     const cursor = view.call(native.openCursor, table, ...bounds);
     try {
       for (let count = 0; count < limit; ++count) {
@@ -153,6 +157,7 @@ class Transaction extends Snapshot {
 class OpenTransaction extends Transaction {
   async commit() {
     const view = viewOf(this);
+    if (view.connection.isInBody) view.end(); // as after any commit that fails
     view.isOpen = false;
     await view.connection.commit(native.commit, view.number);
   }

@@ -13,7 +13,7 @@ import os
 import threading
 import time
 import weakref
-from collections.abc import AsyncGenerator, Callable
+from collections.abc import AsyncGenerator, Callable, Coroutine
 from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
 from typing import Any, Literal, TypeVar
@@ -42,6 +42,13 @@ async def open(path: str | bytes | os.PathLike[str] | os.PathLike[bytes], **opti
         return blocking
 
     return Database(await asyncio.to_thread(open_and_settle))
+
+
+def _frozen(argument: Any) -> Any:
+    """A coroutine begins after its call, when the caller may have changed the argument."""
+    if isinstance(argument, list):
+        return tuple(argument)
+    return bytes(argument) if isinstance(argument, bytearray | memoryview) else argument
 
 
 @dataclasses.dataclass
@@ -141,7 +148,7 @@ class Database:
         self._check_usable()
         return await self._await(self._notifier.expect_commit(after))
 
-    async def wait_for_change(
+    def wait_for_change(
         self,
         table: wharf.Table,
         after: int,
@@ -149,13 +156,19 @@ class Database:
         end: _Bytes | None = None,
         prefix: _Bytes | None = None,
         key: _Bytes | None = None,
-    ) -> Change:
+    ) -> Coroutine[Any, Any, Change]:
         """Wait until keys change after the position. Returns (kind, position)."""
-        self._check_usable()
-        return await self._await(self._notifier.expect_change(table, after, begin, end, prefix, key))
+        return self._wait_for_change(table, after, *map(_frozen, (begin, end, prefix, key)))
 
-    async def feed(self, after: tuple[int, int]) -> AsyncGenerator[wharf.FeedCommit, None]:
+    async def _wait_for_change(self, table: wharf.Table, after: int, *bounds: bytes | None) -> Change:
+        self._check_usable()
+        return await self._await(self._notifier.expect_change(table, after, *bounds))
+
+    def feed(self, after: tuple[int, int]) -> AsyncGenerator[wharf.FeedCommit, None]:
         """The feed's commits after the point, for ever. It sleeps while there are none."""
+        return self._feed(_frozen(after))
+
+    async def _feed(self, after: tuple[int, int]) -> AsyncGenerator[wharf.FeedCommit, None]:
         self._check_usable()
         with await asyncio.to_thread(self.blocking.feed, after) as feed:
             self._feeds.add(feed)
