@@ -27,8 +27,8 @@ std::chrono::nanoseconds ClusterWait::more_time() {
   return more;
 }
 
-void ClusterWait::charge() const {
-  handler_.charge(Clock::now() - paid_until_);
+bool ClusterWait::charge() const {
+  return handler_.charge(Clock::now() - paid_until_).has_value();
 }
 
 bool ClusterWait::is_over() {

@@ -16,8 +16,8 @@ class ClusterWait {
   ~ClusterWait();
 
   std::chrono::nanoseconds more_time();  // the handler's, for a wait in the line of writers
-  // SQLite tries again after SQLITE_BUSY, and would count this whole wait as one short try.
-  void charge() const;
+  // SQLite tries again after SQLITE_BUSY, and would count this whole wait as one short try. False once the timeout is up.
+  bool charge() const;
 
   static bool is_over();  // for Options::interrupted
 

@@ -79,6 +79,20 @@ Handle::~Handle() {
   guarded(SQLITE_IOERR_CLOSE, [&] { return last.close(), SQLITE_OK; });
 }
 
+void Handle::note_turn() const {
+  entry_->turn->thread = std::this_thread::get_id();
+  entry_->turn->holder = this;
+}
+
+void Handle::note_end_of_turn() const {
+  const Handle* expected = this;
+  entry_->turn->holder.compare_exchange_strong(expected, nullptr);
+}
+
+bool Handle::this_thread_is_writing() const {
+  return entry_->turn->holder != nullptr && entry_->turn->thread.load() == std::this_thread::get_id();
+}
+
 bool Handle::was_replaced() const {
   const auto file = file_at(entry_->path);
   return file != entry_->file && file != decltype(file){};

@@ -22,10 +22,9 @@ class Handle {
   Database& database() const { return entry_->database; }
 
   // A hint, for all connections that share the handle: which thread began the transaction that has the turn.
-  void note_writing(bool is_writing) const {
-    *entry_->writing_thread = is_writing ? std::this_thread::get_id() : std::thread::id();
-  }
-  bool this_thread_is_writing() const { return entry_->writing_thread->load() == std::this_thread::get_id(); }
+  void note_turn() const;
+  void note_end_of_turn() const;  // which another connection may have taken away
+  bool this_thread_is_writing() const;
 
   bool was_replaced() const;  // whether another file has its name by now
 
@@ -33,14 +32,18 @@ class Handle {
   // since another connection may use the same name for a file of SQLite's own.
   static bool names_a_journal(const char* name);
 
+  struct Turn {
+    std::atomic<const Handle*> holder = nullptr;
+    std::atomic<std::thread::id> thread;
+  };
+
   struct Entry {
     std::string path;
     std::pair<uint64_t, uint64_t>
         file;  // device and inode, since a program may delete a database and make it again
     bool read_only;
     Database database;
-    std::shared_ptr<std::atomic<std::thread::id>> writing_thread =
-        std::make_shared<std::atomic<std::thread::id>>();
+    std::shared_ptr<Turn> turn = std::make_shared<Turn>();
     const char* journal_name = nullptr;
     const char* log_name = nullptr;
   };

@@ -16,6 +16,7 @@ using Clock = std::chrono::steady_clock;
 constexpr auto guess_wait_max = 2s;
 constexpr auto long_turn = 100ms;
 constexpr auto long_wait = 1s;
+constexpr auto wait_for_tentative = 500ms;  // see ExclusiveOptions::tentative
 
 }  // namespace
 
@@ -58,7 +59,7 @@ Transaction& MainFile::writer() {
 }
 
 std::optional<Transaction> MainFile::take_writer() {
-  if (writer_) handle_.note_writing(false);
+  if (writer_) handle_.note_end_of_turn();
   return std::exchange(writer_, std::nullopt);
 }
 
@@ -111,16 +112,27 @@ int MainFile::begin() {
   if (connection_ != nullptr) modes_.note_lock(*connection_);
   ClusterWait wait(handle_.database(), busy_handler_);
   const int code = guarded(SQLITE_IOERR_LOCK, [&] {
-    if (!try_take_turn(wait)) {
-      Snapshot snapshot = handle_.database().snapshot();
-      file_.open(snapshot);
-      snapshot_ = std::move(snapshot);
-    }
+    if (!try_take_turn(wait) && !snapshot_) begin_reading();
     caches_.note_lock(file_);
     return SQLITE_OK;
   });
   if (code == SQLITE_BUSY) wait.charge();
   return code;
+}
+
+void MainFile::begin_reading() {
+  Snapshot snapshot = handle_.database().snapshot();
+  file_.open(snapshot);
+  snapshot_ = std::move(snapshot);
+}
+
+// The snapshot may have waited through an election, which this host may have won.
+bool MainFile::begin_reading_if_standby() {
+  const auto is_standby = [&] { return handle_.database().role().role == Role::standby; };
+  if (!is_standby()) return false;
+  begin_reading();
+  if (!is_standby()) snapshot_.reset();
+  return snapshot_.has_value();
 }
 
 // That pragma is the whole connection's, but only one file hears it.
@@ -133,8 +145,9 @@ bool MainFile::is_query_only() const {
 bool MainFile::try_take_turn(ClusterWait& wait) {
   if (read_only_ || connection_ == nullptr || is_query_only()) return false;
   const Intent intent = forecast_.begin(*connection_);
-  if (intent == Intent::reads || (forecast_.began_with_query() && handle_.this_thread_is_writing()))
-    return false;
+  if (intent == Intent::reads) return false;
+  const bool is_query = forecast_.began_with_query();
+  if (is_query && (handle_.this_thread_is_writing() || begin_reading_if_standby())) return false;
   const Clock::time_point asked_at = Clock::now();
   const auto give_up_at = intent == Intent::writes ? Clock::time_point::max() : asked_at + guess_wait_max;
   const auto more_time = [&] { return Clock::now() < give_up_at ? wait.more_time() : 0ns; };
@@ -145,7 +158,8 @@ bool MainFile::try_take_turn(ClusterWait& wait) {
     if (intent == Intent::may_write ? has_turn : is_crowded) guessed_at_ = Clock::now();
     return has_turn;
   } catch (const Error& error) {
-    if (error.code() != Errc::not_primary) throw;
+    const bool timed_out = error.code() == Errc::busy || error.code() == Errc::interrupted;
+    if (error.code() != Errc::not_primary && !(is_query && timed_out)) throw;
     return false;
   }
 }
@@ -170,17 +184,30 @@ bool MainFile::try_begin_writing(const std::function<std::chrono::nanoseconds()>
     report_current_exception(SQLITE_BUSY);
     return false;
   }
-  handle_.note_writing(true);
+  handle_.note_turn();
   return true;
 }
 
-// As in WAL mode, a reader may become the writer only if there is none, and none has changed the file since.
+// A writer makes a try fail at once. So a slow one was held up by transactions that have only read, and those are waited
+// out here, since SQLite calls no busy handler once a transaction has read.
 int MainFile::reserve() {
   forecast_.note_write();
-  if (writer_ && writer_->confirm()) return SQLITE_OK;
+  if (writer_ && writer_->confirm()) {
+    handle_.note_turn();  // the connection that lost it to this one may have been slow with its note
+    return SQLITE_OK;
+  }
   if (writer_) become_reader();
+  for (;;) {
+    const ClusterWait wait(handle_.database(), busy_handler_);
+    const Clock::time_point asked_at = Clock::now();
+    const int code = become_writer();
+    if (code != SQLITE_BUSY || Clock::now() - asked_at < wait_for_tentative || !wait.charge()) return code;
+  }
+}
+
+// As in WAL mode, a reader may become the writer only if there is none, and none has changed the file since.
+int MainFile::become_writer() {
   const StoredFile seen = file_;
-  const ClusterWait wait(handle_.database(), busy_handler_);
   const int code = guarded(SQLITE_IOERR_LOCK, [&] {
     if (!try_begin_writing([] { return 0ns; })) return SQLITE_BUSY;
     return file_.version() == seen.version() && writer().confirm() ? SQLITE_OK : SQLITE_BUSY_SNAPSHOT;

@@ -43,11 +43,14 @@ class MainFile {
 
  private:
   int begin();
+  void begin_reading();
+  bool begin_reading_if_standby();
   bool is_query_only() const;
   bool try_take_turn(ClusterWait& wait);
   bool try_begin_writing(const std::function<std::chrono::nanoseconds()>& more_time);
   void seal_if_checked();
   int reserve();
+  int become_writer();
   int commit();
   int commit_beside_other_files(const char* super_journal);
   void remove_super_journal();

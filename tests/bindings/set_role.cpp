@@ -4,7 +4,8 @@
 //   in-doubt          the same, with a last commit that it does not know to be confirmed
 //   replaced          a quorum's primary that hears from nobody
 //   unheard           the same, but its readers still get their answers
-//   back              either of those, once it has undone what was not confirmed, and confirms alone
+//   held              the same, but it holds writes, as until a second host votes
+//   back              any of those three, once it has undone what was not confirmed, and confirms alone
 #include "api/state.h"
 #include "replica/replica.h"
 
@@ -21,6 +22,7 @@ int main(int count, char** words) {
   const auto confirming = is_alone ? replica::Confirming::alone : replica::Confirming::by_quorum;
   relay.confirm(relay.begin_epoch(relay.last().epoch + 1, confirming).number);
   if (role == "in-doubt") relay.begin_epoch(relay.last().epoch + 1, confirming);
-  if (role == "unheard") relay.release_reads(UINT64_MAX);
+  if (role == "unheard" || role == "held") relay.release_reads(UINT64_MAX);
+  if (role == "held") relay.hold_writes();
   if (role == "replaced" || role == "unheard") relay.allow_writes(true);
 }

@@ -88,6 +88,29 @@ TEST_F(Faults, AHostThatIsCutOffKeepsToTheBusyTimeout) {
   EXPECT_LT(std::chrono::steady_clock::now() - began, std::chrono::seconds(20));
 }
 
+TEST_F(Faults, AHostThatHoldsWritesAnswersAPlainBegin) {
+  SqlConnection sql = connect(100);
+  Child relay([&] { execl(WHARF_SET_ROLE, WHARF_SET_ROLE, dir_.file().c_str(), "held", nullptr); });
+  ASSERT_TRUE(relay.succeeds());
+  int waits = 0;
+  const auto count = [](void* counter, int) { return ++*static_cast<int*>(counter), 0; };
+  sqlite3_busy_handler(sql.get(), count, &waits);
+  EXPECT_EQ(code_of(sql, "begin; select n from t"), SQLITE_OK);
+  EXPECT_EQ(waits, 0);
+}
+
+TEST_F(Faults, WithLocalReadsAPrimaryThatIsCutOffAnswersAPlainBegin) {
+  Child child([&] {
+    setenv("WHARF_LOCAL_READS", "1", 1);
+    const SqlConnection sql = connect(100);
+    Child relay([&] { execl(WHARF_SET_ROLE, WHARF_SET_ROLE, dir_.file().c_str(), "replaced", nullptr); });
+    ASSERT_TRUE(relay.succeeds());
+    EXPECT_EQ(code_of(sql, "select n from t"), SQLITE_OK);
+    EXPECT_EQ(code_of(sql, "begin; select n from t"), SQLITE_OK);
+  });
+  EXPECT_TRUE(child.succeeds());
+}
+
 TEST_F(Faults, AnOpenDoesNotWaitToHearOfAHostsLastCommits) {
   Child relay([&] { execl(WHARF_SET_ROLE, WHARF_SET_ROLE, dir_.file().c_str(), "in-doubt", nullptr); });
   ASSERT_TRUE(relay.succeeds());

@@ -1,4 +1,7 @@
 // Who waits for whom, and who is refused.
+#include <poll.h>
+
+#include <csignal>
 #include <latch>
 #include <list>
 
@@ -63,7 +66,7 @@ TEST_F(Locks, APlainBeginWaitsItsTurnUntilItsQueryHasProvedToOnlyRead) {
 }
 
 // Each reader joins the line, and keeps its turn until it is taken away. In order, they would need 12 s.
-void expect_to_pass_readers(const auto& connect, const std::string& write) {
+void expect_to_pass_readers_by(const auto& connect, const auto& write) {
   constexpr int crowd = 48;
   const SqlConnection writer = connect();
   writer.run("begin; select n from t where id = 1; update t set n = 1; commit");
@@ -86,9 +89,13 @@ void expect_to_pass_readers(const auto& connect, const std::string& write) {
     });
   }
   while (waiting < crowd) std::this_thread::yield();
-  EXPECT_EQ(code_of(writer, write), SQLITE_OK);
+  EXPECT_EQ(write(writer), SQLITE_OK);
   EXPECT_LT(served, crowd);
   done.count_down();
+}
+
+void expect_to_pass_readers(const auto& connect, const std::string& write) {
+  expect_to_pass_readers_by(connect, [&](const SqlConnection& writer) { return code_of(writer, write); });
 }
 
 TEST_F(Locks, AWriterPassesALineOfTransactionsThatOnlyRead) {
@@ -99,6 +106,41 @@ TEST_F(Locks, AWriterWithATemporaryTablePassesThemToo) {
   const std::string write = "create temp table mine(n); begin; update t set n = 2";
   connect().run(write);  // so that it is known to write
   expect_to_pass_readers([&] { return connect(); }, write);
+}
+
+// SQLite calls no busy handler for it. A pause in the line uses up the time that it gets without one.
+TEST_F(Locks, AWriterWithAnOpenQueryOutwaitsThemToo) {
+  const auto write = [](const SqlConnection& sql) {
+    signal(SIGUSR1, [](int) { poll(nullptr, 0, 600); });
+    const std::jthread pauser([writer = pthread_self()] {
+      std::this_thread::sleep_for(std::chrono::milliseconds(100));
+      pthread_kill(writer, SIGUSR1);
+    });
+    return code_of(sql, "update t set n = 2");
+  };
+  const auto write_in_query = [&](const SqlConnection& sql) {
+    sqlite3_stmt* query = nullptr;
+    sqlite3_prepare_v2(sql.get(), "select id from t", -1, &query, nullptr);
+    EXPECT_EQ(sqlite3_step(query), SQLITE_ROW);
+    const int code = write(sql);
+    sqlite3_finalize(query);
+    return code;
+  };
+  expect_to_pass_readers_by([&] { return connect(); }, write_in_query);
+  EXPECT_EQ(sum(), 2000);
+}
+
+TEST_F(Locks, AReaderThatLostItsTurnDoesNotWaitForItsOwnThread) {
+  const SqlConnection reader = connect();
+  const SqlConnection writer = connect();
+  reader.run("begin; select min(filler) from t");
+  writer.run("begin immediate");
+  reader.run("commit");
+  int waits = 0;
+  const auto count = [](void* counter, int) { return ++*static_cast<int*>(counter), 0; };
+  sqlite3_busy_handler(reader.get(), count, &waits);
+  reader.run("begin; select min(filler) from t");
+  EXPECT_EQ(waits, 0);
 }
 
 TEST_F(Locks, ACopyToAnotherFileDoesNotWaitForTheSourcesWriter) {
