@@ -7,6 +7,7 @@
 #include <atomic>
 #include <chrono>
 #include <cstdio>
+#include <iostream>
 #include <list>
 
 #include "run.h"
@@ -57,6 +58,8 @@ class Pool {
 
   void note_violation(Report& report, uint64_t number, const std::string& what) {
     ++progress_->violations;
+    // The report may be hours away.
+    if (search_.violations_max > 1) std::cerr << concat("found at ", number, ": ", what, "\n");
     report.violations.push_back({number, what, concat(search_.replay, number)});
   }
 

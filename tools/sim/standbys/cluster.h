@@ -42,6 +42,7 @@ struct Host {
   HostLinks links{};
   cluster::Status status{};
   cluster::Point confirmed{};
+  bool has_epoch_marks = false;  // for certain: no fault met the last relay that wrote them
   // Each relay's engine lives here, since an image's Node has its address. A kill abandons it.
   alignas(cluster::RealEngine) std::array<char, sizeof(cluster::RealEngine)> engine_room{};
 
@@ -74,7 +75,8 @@ struct Cluster {
   std::array<Host, host_count> hosts{{{0}, {1}, {2}}};
   Ledger ledger{world};
   std::string database_id;
-  cluster::Point confirmed;  // the newest, on any host
+  std::vector<CopiedFile> files_before_quorum;  // the first host's
+  cluster::Point confirmed;                     // the newest, on any host
   bool is_ending = false;
 
   // Without a quorum, the operator's wishes.

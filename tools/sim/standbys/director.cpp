@@ -5,6 +5,7 @@
 #include "standbys/meddler.h"
 #include "tree/check.h"
 #include "tree/page_use.h"
+#include "workload/excuses.h"
 
 namespace wharf::sim {
 namespace {
@@ -47,7 +48,12 @@ class ClusterDirector {
     cluster_.is_ending = true;
     await("all to close",
           [&] { return std::ranges::count(world_.scheduler.processes(), true, &Process::alive) == 1; });
+    std::map<std::string, std::vector<CopiedFile>> marks;
+    for (const char* place : {"/.wharf-", "/var/"}) marks[place] = copy_files(world_, place);
     run_alone([this] { check_nodes(); });
+    if (!cluster_.by_quorum || has_forgotten_epochs(world_)) return;
+    for (const auto& [place, files] : marks) replace_files(world_, place, files);
+    run_alone([this] { check_stale_marks(); });
   }
 
  private:
@@ -90,6 +96,7 @@ class ClusterDirector {
     engine.found();
     cluster_.database_id = engine.database_id();
     if (!cluster_.by_quorum) return;
+    cluster_.files_before_quorum = copy_files(world_, first.folder);
     engine.join_quorum(cluster_.database_id);
     cluster_.network.edit_record([last = engine.last()](cluster::Record& record) {
       record = cluster::Record::found(host_names[0], host_names[0], last);
@@ -182,6 +189,16 @@ class ClusterDirector {
       lane->pin(Start::durable);
       for (const tree::Damage& damage : tree::check(*lane).damage)
         world_.violate(path, ": page ", damage.page, " of ", damage.owner, ": ", damage.cause);
+    }
+  }
+
+  // Each host now has files from after its quorum's end, beside the marks from before.
+  void check_stale_marks() {
+    for (const Host& host : cluster_.hosts) {
+      if (!host.has_epoch_marks) continue;
+      if (cluster::RealEngine(host.path, host.folder + "relay", {.handle = patient_options()}).has_quorum())
+        world_.violate(host.path, ": stale marks put it back in a quorum that has ended");
+      world_.count("cluster.", "outlived_its_quorum");
     }
   }
 

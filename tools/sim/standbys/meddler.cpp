@@ -221,7 +221,11 @@ void Meddler::forget_soon(Host& host, const std::function<void()>& forget) {
 // Without a quorum, a primary's old disk is a second primary.
 void Meddler::put_back_disk(Host& host) {
   if (is_about_to_forget_ || (!cluster_.by_quorum && host.index == cluster_.primary)) return;
-  const auto files = random_.one_in(4) ? std::vector<CopiedFile>() : copy_files(world_, host.folder);
+  auto files = random_.one_in(4) ? std::vector<CopiedFile>() : copy_files(world_, host.folder);
+  if (cluster_.by_quorum && host.index == 0 && world_.plan.seed % 3 == 0 && random_.one_in(2)) {
+    world_.count("fault.", "files_before_quorum");
+    files = cluster_.files_before_quorum;
+  }
   forget_soon(host, [this, &host, files] {
     host.is_restored = false;
     replace_files(world_, host.folder, files);

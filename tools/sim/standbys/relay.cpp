@@ -64,9 +64,21 @@ class Relay {
     const Call call(world_);
     try {
       engine_.tend(node_->status());
+      if (elected_) mark_epoch_once(elected_->record());
     } catch (const Error& error) {
       call.require_excuse(error);
     }
+  }
+
+  void mark_epoch_once(const cluster::Record& record) {
+    if (has_marked_epoch_ || record.opener.empty() || engine_.confirmed().epoch != record.opened.epoch)
+      return;
+    has_marked_epoch_ = true;
+    const Nanos start = world_.now();
+    host_.has_epoch_marks = false;
+    engine_.mark_machine();
+    engine_.mark_epoch();
+    host_.has_epoch_marks = !world_.injector.io_error_since(start) && !world_.injector.disk_full_since(start);
   }
 
   bool wants_link_to(const Host& peer) const {
@@ -141,6 +153,7 @@ class Relay {
   Nanos tend_at_ = 0;
   cluster::Point checked_;  // the newest confirmed commit that this host was seen to hold
   bool is_demoted_ = false;
+  bool has_marked_epoch_ = false;
   Loop loop_{cluster_, host_.index, host_.links, engine_};
 };
 
@@ -150,7 +163,11 @@ void serve_as_relay(Cluster& cluster, Host& host) try {
   auto* const engine =
       new (host.engine_room.data()) RealEngine(host.path, host.folder + "relay", engine_options(cluster));
   const ScopeExit close([&]() noexcept { engine->~RealEngine(); });
-  if (cluster.by_quorum && !engine->has_quorum()) engine->join_quorum(cluster.database_id);
+  if (cluster.by_quorum && !engine->has_quorum()) {
+    if (host.index == 0 && engine->has_database())
+      cluster.world.violate("the files of the host that founded the quorum would answer alone");
+    engine->join_quorum(cluster.database_id);
+  }
   Relay(cluster, host, *engine).run();
 } catch (const cluster::Refused& refused) {
   throw Error(Errc::io, refused.what());
