@@ -75,6 +75,9 @@ bool write_marks(const File& main, const char* kind, uint64_t id) {
   const std::vector<Path> places = outer_places(main.path(), kind);
   if (places.empty()) return false;
   write(places.front());
+  // A passing error can have put a quorum's mark there.
+  if (kind == std::string_view(of_epoch) && read_id(outer_places(main.path()).back(), main.path(), &main))
+    write(places.back());
   return std::any_of(places.begin() + 1, places.end(), write);
 }
 
