@@ -91,7 +91,11 @@ Json Timeline::figures_between(uint64_t begin_ns, uint64_t end_ns) const {
     return std::ranges::upper_bound(samples_, time_ns, {}, &Sample::time_ns);
   };
   const std::span<const Sample> samples(after(begin_ns) - 1, after(std::max(begin_ns, end_ns)));
-  return {{"log_resets", samples.back().log_resets - samples.front().log_resets},
+  // The count is one host's, so it may fall at a failover.
+  uint64_t resets = 0;
+  for (size_t next = 1; next < samples.size(); ++next)
+    resets += samples[next].log_resets - std::min(samples[next].log_resets, samples[next - 1].log_resets);
+  return {{"log_resets", resets},
           {"log_peak_mb", to_mb(peak(samples, &Sample::log_bytes))},
           {"side_peak_mb", to_mb(peak(samples, &Sample::side_bytes))},
           {"side_end_mb", to_mb(samples.back().side_bytes)}};

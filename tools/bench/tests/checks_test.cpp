@@ -1,6 +1,7 @@
 // The checks are worth something only if they fail on wrong data. Each test here builds a small right
 // history by hand, spoils one thing, and expects the check that guards it to say so.
 #include "gateway/check.h"
+#include "gateway/timeline.h"
 #include "gateway/workers.h"
 #include "tests/fixture.h"
 
@@ -77,6 +78,16 @@ class Checks : public test::SmallGateway {
   Dataset dataset_{settings_.directory, settings_.store, settings_.gb};
   Board board_{settings_, {Role::scanner, Role::billing, Role::report}, dataset_.container_count()};
 };
+
+TEST_F(Checks, LogResetsAreCountedAcrossAFailover) {
+  Timeline timeline(board_, dataset_.store());
+  uint64_t time_ns = board_.start_ns;
+  for (const uint64_t resets : {5, 6, 0, 2}) {
+    board_.stats->emplace().log_resets = resets;
+    timeline.tick(time_ns += second_ns / 10);
+  }
+  EXPECT_EQ(timeline.figures_between(board_.start_ns + second_ns / 10, time_ns)["log_resets"], 3);
+}
 
 TEST_F(Checks, AcceptRightData) {
   EXPECT_EQ(complaint_of_report(), "none");
