@@ -273,7 +273,15 @@ void mdb_txn_abort(MDB_txn* txn) {
   mdb_txn_abort(std::exchange(txn->child, nullptr));
   abort_handles(*txn);
   // This awaits the earlier writers, whose commits the readers of a program that has had the lock must see.
-  if (!txn->read_only && txn->parent == nullptr) guarded(txn, [] {});
+  if (!txn->read_only && txn->parent == nullptr) {
+    guarded_blind(txn, [txn] {
+      try {
+        txn->await_durable();
+      } catch (const wharf::Error&) {
+        return;  // mdb_strerror must still tell of the failure that led to this abort
+      }
+    });
+  }
   if (MDB_txn* parent = txn->parent) guarded_blind(txn, [txn, parent] { abort_nested(*txn, *parent); });
   end(txn);
 }

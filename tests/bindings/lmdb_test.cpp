@@ -484,6 +484,16 @@ TEST_F(DropIn, ACopyThatCouldNotBeClosedFailsAndLeavesNothing) {
   EXPECT_TRUE(std::filesystem::is_empty(target.path()));
 }
 
+TEST_F(DropIn, AFailedCommitKeepsItsCause) {
+  store("earlier", std::string(20'000, 'x'));
+  MDB_txn* txn = begin();
+  put(txn, "k", "v");
+  std::optional<FailingWrites> failing(std::in_place);
+  const int code = mdb_txn_commit(txn);
+  failing.reset();
+  EXPECT_THAT(mdb_strerror(code), HasSubstr("data.mdb"));
+}
+
 TEST_F(DropIn, AReadAfterACommitThatFailedToFlushSettlesItOrFails) {
   // This outgrows the log's first zeros, so that the write that fails is a flush.
   store("earlier", std::string(20'000, 'x'));
