@@ -12,8 +12,8 @@ The same mistake was in five more calls:
 
 A generator that has thrown also says that it is done. So a loop that went on after an error took part of a range for the whole.
 
-**Fix.** Each call copies its arguments at once. Node's walks, and a feed commit's `changes()`, throw their failure again at every later step.
+**Fix.** Each call copies its arguments at once. Node's walks, and a feed commit's changes in Node and Python, throw their failure again at every later step.
 
-**Tests.** In `node.api`, `node.abstract_level` and `python.aio`, those that end in "that it was called with"; and "a batch takes each write as it is yielded" and "a walk that has failed never says that it is done". Each fails without the fix.
+**Tests.** In `node.api`, `node.abstract_level` and `python.aio`, those that end in "that it was called with"; and "a batch takes each write as it is yielded" and "a walk that has failed never says that it is done". Also `test_a_large_commit_can_be_read_again_until_it_expires` in `python.feed`. Each fails without the fix.
 
 **Cost.** `batch` copies each Buffer once more. asyncio's two calls are now plain functions that return a coroutine and a generator.

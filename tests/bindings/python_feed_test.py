@@ -36,6 +36,9 @@ class Feed(DatabaseTest):
             self.assertEqual([change.key for change in load], list(self.rows())[:-1])
         self.db.expire_feed(load.point)
         self.assertRaises(wharf.FeedExpiredError, list, load)
+        changes = iter(load)
+        for _ in range(2):
+            self.assertRaises(wharf.FeedExpiredError, list, changes)
 
     def test_a_follower_waits_without_the_gil(self):
         with self.db.feed(self.db.enable_feed(), follow=True) as feed:

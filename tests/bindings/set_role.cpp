@@ -2,6 +2,7 @@
 //   standby, primary  of a cluster with no quorum
 //   cut-off           a quorum's standby
 //   in-doubt          the same, with a last commit that it does not know to be confirmed
+//   copying           a quorum's standby that has begun to install a copy
 //   replaced          a quorum's primary that hears from nobody
 //   unheard           the same, but its readers still get their answers
 //   held              the same, but it holds writes, as until a second host votes
@@ -23,6 +24,7 @@ int main(int count, char** words) {
   relay.confirm(relay.begin_epoch(relay.last().epoch + 1, confirming).number);
   if (role == "in-doubt") relay.begin_epoch(relay.last().epoch + 1, confirming);
   if (role == "unheard" || role == "held") relay.release_reads(UINT64_MAX);
+  if (role == "copying") relay.begin_copy();
   if (role == "held") relay.hold_writes();
   if (role == "replaced" || role == "unheard") relay.allow_writes(true);
 }

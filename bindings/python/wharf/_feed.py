@@ -34,6 +34,25 @@ class RowChange(NamedTuple):
     detail: str | None
 
 
+class _KeepingFailure(Iterator[RowChange]):
+    """A generator that has raised says that it is done, which would pass for the commit's end."""
+
+    def __init__(self, changes: Iterator[RowChange]) -> None:
+        self._changes = changes
+        self._failure: BaseException | None = None
+
+    def __next__(self) -> RowChange:
+        if self._failure is not None:
+            raise self._failure
+        try:
+            return next(self._changes)
+        except StopIteration:
+            raise
+        except BaseException as failure:
+            self._failure = failure
+            raise
+
+
 class FeedCommit:
     """One transaction. Iterate over it for its changes, as often as you like."""
 
@@ -49,7 +68,7 @@ class FeedCommit:
         self._changes = list(map(RowChange._make, changes)) if are_all else None
 
     def __iter__(self) -> Iterator[RowChange]:
-        return self._read_again() if self._changes is None else iter(self._changes)
+        return _KeepingFailure(self._read_again()) if self._changes is None else iter(self._changes)
 
     def __repr__(self) -> str:
         return f"FeedCommit(point={self.point}, time={self.time.isoformat()}, label={self.label!r})"
