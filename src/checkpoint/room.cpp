@@ -21,7 +21,8 @@ constexpr uint32_t recent_growth_share = 4;              // or of what it has gr
 constexpr platform::Nanos slow_sync = platform::second;  // after which it grows by a zone
 constexpr uint64_t unused_segments_max = 2;
 constexpr uint64_t roomy_disk_bytes = 16 << 20;
-constexpr uint64_t bytes_for_a_name = 512 << 10;  // left free for the rename of a new file
+constexpr uint64_t unshared_bytes_max = 128 << 20;  // a commit waits for the copy, and so do reads
+constexpr uint64_t bytes_for_a_name = 512 << 10;    // left free for the rename of a new file
 
 uint32_t groups_below(const Grid& grid, PageId page_limit) {
   return grid.group_of(page_limit - 1) + 1;
@@ -337,6 +338,17 @@ void complete_spare(const Region& region, const FileSet& files) {
   region->checkpoint.room.reserve_lent.set(wanted - std::min(wanted, bytes / region.page_bytes()));
 }
 
+Extent spare_on_trial(const Region& region, const FileSet& files) {
+  if (platform::own_user() == 0 && !sometimes("room.lends_on_trial")) return {};
+  const Grid grid = grid_of(region);
+  const uint64_t first = blocks_needed(region, Reserve::whole);
+  const uint64_t half = spare_bytes(region) / 2;
+  if (files.main().status().allocated < grid.offset_of_block(first) + half / 2 ||
+      files.side().log().status().allocated >= half / 2)
+    return {};
+  return {static_cast<uint32_t>(first), static_cast<uint32_t>(half / grid.page_bytes)};
+}
+
 // A commit may have gone by the words as they were. After the fence it is either in the page count, or starts
 // again.
 void lower_room(const Region& region, const Root& root, const std::function<PageId()>& page_count) {
@@ -415,6 +427,14 @@ void restore_reserve(const Region& region, const FileSet& files) {
     if (has_reserve(region)) return;
     region.errors().attempt("checkpoint.reserve", [&] { fill_holes(region, files.main()); });
     allocate_after_log(region, files, blocks_to_allocate(region));
+  });
+}
+
+void unshare_blocks(const Region& region, const FileSet& files) {
+  region.errors().attempt("checkpoint.reserve", [&] {
+    const uint64_t bytes = std::min(files.main().status().size, spare_range(region, files).end());
+    if (bytes <= unshared_bytes_max && files.main().disk_room() >= bytes + roomy_disk_bytes)
+      files.main().unshare(bytes);
   });
 }
 

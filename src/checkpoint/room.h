@@ -70,6 +70,10 @@ void restore_spare(const Region& region, const FileSet& files);
 bool has_spare(const Region& region, const FileSet& files);  // perhaps
 // For one who is about to lend the spare. If the reserve has moved up into it, the end of the reserve counts as spare.
 void complete_spare(const Region& region, const FileSet& files);
+// For the same caller, before that. Freed blocks first repay what root has used of its own reserve, or what is over a quota, and
+// are then lost for good. So any other user lends these first, and the rest only if it can have one of them again. They are the
+// same each time, so that root still finds the rest. None if there is no rest worth keeping, or if the log has found room.
+Extent spare_on_trial(const Region& region, const FileSet& files);
 
 // Whether the main file or the log has any page in that page's group.
 using HasGroupOf = std::function<bool(PageId)>;
@@ -81,6 +85,9 @@ uint32_t pages_lacking_room(const Region& region, PageId id, const HasGroupOf& h
 
 // For a handle's first commit. A file that was restored or copied may lack its reserve, and have holes.
 void restore_reserve(const Region& region, const FileSet& files);
+// For a session's first commit. A tight piece gains no room by freeing blocks that a copy of the file shares. This gives the
+// file its own, if that is quick and the disk has room to spare. It does not throw.
+void unshare_blocks(const Region& region, const FileSet& files);
 bool has_reserve(const Region& region);  // Errc::busy while a compaction shortens the file
 // Call before ordering a commit that creates these pages.
 void make_room_for_pages(const Region& region, const FileSet& files, std::span<const PageId> created,

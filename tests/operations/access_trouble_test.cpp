@@ -267,6 +267,15 @@ TEST_F(NoRoom, AClosedDatabaseIsReadableThoughThereIsNoneForItsSideFiles) {
   });
 }
 
+TEST_F(NoRoom, AClosedDatabaseIsReadableUnderAnyFileSizeLimit) {
+  put_rows(open(), "t", expected_["t"] = numbered_rows(1000, 100));
+  EXPECT_TRUE(Child([&] {
+                const rlimit none{0, 0};
+                ASSERT_EQ(setrlimit(RLIMIT_FSIZE, &none), 0);
+                EXPECT_TRUE(contents_of(path_, {.read_only = true, .read_alone_if_full = true}) == expected_);
+              }).succeeds());
+}
+
 TEST_F(NoRoom, AFileSizeLimitIsAnErrorAndNoSignal) {
   const auto set_limit = [](uint64_t bytes) {
     rlimit limit{};

@@ -44,6 +44,14 @@ void File::make_block_of_extents() const {
   with_own_sync().sync();  // or it could use up a failure that a flush must hear of
 }
 
+void File::unshare(uint64_t size) const {
+  constexpr int mode = FALLOC_FL_UNSHARE_RANGE | FALLOC_FL_KEEP_SIZE;
+  if (uninterrupted([&] { return fallocate(checked_descriptor(), mode, 0, static_cast<off_t>(size)); }) !=
+          0 &&
+      errno != EOPNOTSUPP)
+    fail_on_disk("disk.allocate", errno, "reserve space");
+}
+
 void sync_removal(int descriptor) {
   const Uncancellable uncancellable;
   if (struct stat status{};
