@@ -13,5 +13,6 @@ So the moved trees get both the earlier set's owner and new ids.
 
 **Test.** `ContainedDamage.InMoreTablesThanThereArePlacesStopsNoOtherTable`. In a trial build that joined from two sets on, 2,568 simulated runs built that step 268 times, and broke no promise.
 
-**Still open.** A layer cannot move over one of its own table. Another tester had eight programs each commit a large transaction to one table on a nearly full disk. Six stuck layers took all the places, so drops and long erases of every table gave `no_space`.
-A stuck table is refused only before a transaction is built. To keep such a set out of the last place is left to try.
+**On one table.** A layer cannot move over one of its own table. Another tester had eight programs each commit a large transaction to one table on a nearly full disk. Six stuck layers took all the places, so drops and long erases of every table gave `no_space`.
+A stuck table was refused only before a transaction was built. Now it is also refused after each drain that leaves only the last place, and nobody takes that place without draining first.
+The test is `SmallDisk.WithNoRoomToMergeManyLargeTransactionsOnOneTableTakesDrops`. A writer can still take the last place if the five get stuck between its last drain and its commit, and so can one of 0.7.1.

@@ -339,13 +339,13 @@ void complete_spare(const Region& region, const FileSet& files) {
 }
 
 Extent spare_on_trial(const Region& region, const FileSet& files) {
-  if (platform::own_user() == 0 && !sometimes("room.lends_on_trial")) return {};
   const Grid grid = grid_of(region);
   const uint64_t first = blocks_needed(region, Reserve::whole);
   const uint64_t half = spare_bytes(region) / 2;
-  if (files.main().status().allocated < grid.offset_of_block(first) + half / 2 ||
-      files.side().log().status().allocated >= half / 2)
-    return {};
+  const bool is_in_doubt = platform::own_user() != 0 &&
+                           files.main().status().allocated >= grid.offset_of_block(first) + half / 2 &&
+                           files.side().log().status().allocated < half / 2;
+  if (!is_in_doubt && !sometimes("room.lends_on_trial")) return {};
   return {static_cast<uint32_t>(first), static_cast<uint32_t>(half / grid.page_bytes)};
 }
 

@@ -733,6 +733,34 @@ TEST_F(SmallDisk, WithNoRoomToMergeALargeTransactionTakesCheckpointsAndDrops) {
   });
 }
 
+// All are built before any is stuck.
+TEST_F(SmallDisk, WithNoRoomToMergeManyLargeTransactionsOnOneTableTakesDrops) {
+  on_disk("size=64m", [&] {
+    constexpr uint64_t count = 20'000;
+    put_rows(open(), "large", numbered_rows(count, 100));
+    const Database database = open();
+    std::vector<std::unique_ptr<Child>> writers;
+    while (writers.size() < 6) {
+      writers.push_back(stop_child_at("txn.before_publish", [&] {
+        Rows rows;
+        for (uint64_t row = writers.size(); row < count; row += 8)
+          rows[key_of(row) + "+"] = patterned(100, row);
+        caught([&] { put_rows(open(), "large", rows); }, Errc::no_space);
+      }));
+    }
+    fill_disk();
+    insert_until_full(database, 10);
+    for (const std::unique_ptr<Child>& writer : writers) {
+      fill_disk();
+      writer->resume();
+      EXPECT_TRUE(writer->succeeds());
+    }
+    insert_until_full(database, 10);  // takes the pages of the one that was refused
+    drop(database, "t");
+    drop(database, "large");
+  });
+}
+
 TEST_F(SmallDisk, ThatTheDatabaseItselfFillsTakesErases) {
   on_disk("size=80m", [&] {
     const std::string path = dir_.file("large"), value(100, 'v');

@@ -264,7 +264,7 @@ std::optional<Drain::Step> Drain::next_step(PageReader& pages, const PublishedSe
     if (!has_entries || set.names_root != 0) return Step{sets_passed_};
     ++sets_passed_;
   }
-  if (edits == Edits::kept_private || sets_passed_ < layer_sets_max - 1) return std::nullopt;
+  if (edits == Edits::kept_private || !leaves_only_the_last_place()) return std::nullopt;
   for (uint32_t set = sets_passed_ - 1; set > 0; --set) {
     if (std::optional<Entry> entry = entry_to_hand_down(pages, published.sets[set], published.sets[set - 1]))
       return Step{.set = set, .entry = std::move(entry), .hands_down = true};

@@ -32,9 +32,10 @@ class Drain {
   // The edits of one chunk, on pages that no transaction will ever see.
   void take_private_steps(Chunk& pages) { take_steps(pages, Edits::kept_private); }
 
-  // These two go by what the last chunk went past.
+  // These go by what the last chunk went past.
   const Stuck& stuck() const { return passed_; }
   void check_a_place_is_left() const;  // for a layer set
+  bool leaves_only_the_last_place() const { return sets_passed_ >= layer_sets_max - 1; }
 
  private:
   struct Step;

@@ -8,7 +8,6 @@
 #include "tree/writer.h"
 #include "txn/apply.h"
 #include "txn/large/aside.h"
-#include "txn/large/drain.h"
 
 namespace wharf::txn {
 namespace {
@@ -77,11 +76,10 @@ bool LayerSetWriter::build() {
 
 // Each further layer would keep one of the few places for layer sets, which all tables share.
 void LayerSetWriter::refuse_stuck_tables() {
-  std::vector<uint64_t> layered;
-  for (const auto& [id, table] : workspace_.writes().tables()) {
-    if (is_merged(table) && workspace_.view().shape(id).layer_count != 0) layered.push_back(id);
-  }
-  if (layered.empty()) return;
+  const auto is_layered = [&](const auto& each) {
+    return is_merged(each.second) && workspace_.view().shape(each.first).layer_count != 0;
+  };
+  if (std::ranges::none_of(workspace_.writes().tables(), is_layered)) return;
   Drain drain;
   // Only an exclusive transaction's lane can commit, and it needs no snapshot to stay valid.
   if (workspace_.mode() == Mode::exclusive) {
@@ -89,9 +87,13 @@ void LayerSetWriter::refuse_stuck_tables() {
   } else {
     drain.chunk(*workspace_.second_lane(), chunker_);
   }
-  for (const uint64_t id : layered) {
+  refuse_stuck_tables(drain);
+}
+
+void LayerSetWriter::refuse_stuck_tables(const Drain& drain) const {
+  for (const auto& [id, table] : workspace_.writes().tables()) {
     const auto stuck = drain.stuck().find(id);
-    if (stuck == drain.stuck().end()) continue;
+    if (stuck == drain.stuck().end() || !is_merged(table)) continue;
     throw Error(stuck->second.code(),
                 concat(stuck->second.what(), ". That keeps an earlier large transaction from being merged ",
                        "into this table, so it takes only small ones until it is dropped or erased whole"));

@@ -6,6 +6,7 @@
 
 #include <map>
 
+#include "txn/large/drain.h"
 #include "txn/large/large_events.h"
 
 namespace wharf::txn {
@@ -20,6 +21,8 @@ class LayerSetWriter {
   // Writes the layer set. Returns false if the transaction turned out on the way to have a conflict. It fails
   // rather than write a layer that is sure to get stuck (drain.h).
   bool build();
+  // Fails in the same way if that drain went past a table that this changes.
+  void refuse_stuck_tables(const Drain& drain) const;
   // Moves the workspace's snapshot forward, with the counters. Returns false on a conflict.
   bool advance();
 
