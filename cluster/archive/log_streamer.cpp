@@ -86,7 +86,7 @@ void LogStreamer::run_round(RecordTime base_time, bool insists) {
   if (const auto yield = find_yield_ ? find_yield_() : std::nullopt) note(yield->text());
   const std::optional<Head> stored = read_head(store_);
   Reach reach;
-  const platform::Nanos last_round = std::exchange(round_began_, platform::now());
+  round_began_ = platform::now();
   const std::optional<Error> is_cut_off = caught([&] { reach.time = await_all_commits(pager_); }, Errc::busy);
   tap_.refresh();
   heed(stored);
@@ -98,7 +98,8 @@ void LogStreamer::run_round(RecordTime base_time, bool insists) {
     awaited_ = {tap_.confirmed().commit, record_time_now()};
   const bool is_standby = follows_another_clock(pager_),
              has_all = head_.last.number >= tap_.confirmed().commit;
-  if (!is_standby) note_any_fall(last_round != 0 ? last_round : round_began_);
+  if (!is_standby && head_.reach.time > record_time_now())
+    fallen_from_ = std::max(fallen_from_, head_.reach.time);
   // While nothing is committed, a standby may know too little of the primary's clock to keep the reach up.
   if (!is_standby && has_all && reach.time > head_.reach.time + Head::idle_gap_max) leaves_until_ = 0;
   caught_up_at_ = is_standby && has_all ? reach.time : 0;
@@ -127,16 +128,6 @@ void LogStreamer::note(const std::string& name) {
   if (noted_.contains(name)) return;
   put_object(store_, name, {});
   noted_.insert(name);
-}
-
-// If the clock was set back since that round, the last commit is also the last from the time that it fell to.
-void LogStreamer::note_any_fall(platform::Nanos last_round) {
-  const RecordTime now = record_time_now();
-  if (head_.reach.time <= now) return;
-  fallen_from_ = std::max(fallen_from_, head_.reach.time);
-  const RecordTime fallen_to =
-      now - std::min<RecordTime>(now, (platform::now() - last_round) / platform::millisecond);
-  if (fallen_from_ <= fallen_to + clock_error_max) head_.last.time = std::min(head_.last.time, fallen_to);
 }
 
 void LogStreamer::doubt_base() {

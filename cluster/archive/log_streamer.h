@@ -49,7 +49,6 @@ class LogStreamer {
 
  private:
   void note(const std::string& name);
-  void note_any_fall(platform::Nanos last_round);
   void doubt_base();
   void heed(const std::optional<Head>& stored);
   void go_on_from(const Head& stored);

@@ -401,22 +401,6 @@ TEST_F(Archive, RefusesAnIdleTimeThatCameTwice) {
   expect_restores("latest", second);
 }
 
-TEST_F(Archive, LetsItsLastCommitAnswerFromTheTimeThatTheClockFellTo) {
-  write();
-  take_base();
-  const std::unique_ptr<Store> store = open_store({.place = place_});
-  Head head = read_head(*store).value();
-  head.last.time += 3'600'000;
-  head.reach.time += 3'600'000;
-  put_object(*store, head_name, bytes_of(head));
-  LogStreamer streamer(Database::State::engine_behind(database()).pager(), *store, platform::second);
-  streamer.run_round(0, true);
-  const State between(database());
-  write();
-  streamer.run_round(0, true);
-  expect_restores(between.time, between);
-}
-
 TEST_F(Archive, InAGroupsFolderStaysOpenToThatGroup) {
   write();
   const mode_t usual = umask(022);
