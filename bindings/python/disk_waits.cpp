@@ -10,6 +10,8 @@
 #include <array>
 #include <thread>
 
+#include "api/for_bindings.h"
+
 // The linker's --wrap gives these their meaning.
 // NOLINTBEGIN(bugprone-reserved-identifier, readability-identifier-naming)
 extern "C" ssize_t __real_pread(int descriptor, void* into, size_t bytes, off_t offset);
@@ -42,7 +44,7 @@ bool seems_cached(int descriptor, size_t bytes, off_t offset) {
   static const size_t page_bytes = getpagesize();
   const size_t before = offset % page_bytes, pages = (before + bytes + page_bytes - 1) / page_bytes;
   std::array<unsigned char, 64> states{};
-  if (pages > states.size()) return false;
+  if (pages > states.size() || !may_make_unusual_calls()) return false;
   void* const start =
       mmap(nullptr, before + bytes, PROT_NONE, MAP_SHARED, descriptor, offset - static_cast<off_t>(before));
   if (start == MAP_FAILED) return true;

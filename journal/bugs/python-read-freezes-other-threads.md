@@ -21,6 +21,7 @@ releases the GIL for the rest of the call. Every way to a transaction or cursor,
 **Without `RWF_NOWAIT`,** as on an overlay, 0.7.1 asks `mincore`. With a second thread, random `get`s of 500,000 cached rows took 12 µs there and 5 on ext4, in one run on a busy machine. A file system with a cache of its own, such as ZFS, should now release the GIL at every such read.
 
 On tmpfs, which lacks that flag too, 0.7.2 asks only `fstatfs`, and keeps the GIL.
+Elsewhere a filter that kills for `mincore` still ended the program. Under any filter, each such read now releases the GIL without asking. `test_even_under_a_filter_that_kills_for_mincore` died of `SIGSYS` before that.
 
 **Left.** Linux tells a user who neither owns a file nor may write it that every page is cached. So an onlooker there keeps the GIL.
 

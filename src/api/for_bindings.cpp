@@ -2,6 +2,7 @@
 
 #include "api/state.h"
 #include "files/quorum_file.h"
+#include "platform/process.h"
 
 namespace wharf {
 
@@ -12,6 +13,10 @@ void check_interrupted(Database& database) {
 
 void check_may_create_database(const std::filesystem::path& path) {
   check_may_create(platform::resolve_path(path.native()));
+}
+
+bool may_make_unusual_calls() {
+  return !platform::has_call_filter();
 }
 
 }  // namespace wharf

@@ -11,4 +11,7 @@ void check_interrupted(Database& database);
 // For a binding that makes the empty file itself. Errc::not_found if that name has no database, and belongs to a cluster.
 void check_may_create_database(const std::filesystem::path& path);
 
+// False under a filter, which may kill for a system call that it does not expect.
+bool may_make_unusual_calls();
+
 }  // namespace wharf

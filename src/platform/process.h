@@ -29,6 +29,9 @@ void nap_if_real_time();  // for some microseconds, since nothing else takes its
 // How many cores this process may keep busy, by its affinity and its CPU limit. It may be seconds old.
 int usable_cores() noexcept;
 
+// A filter may kill for a system call that it does not expect, so those that only save time are left out under one.
+bool has_call_filter();
+
 // Hints for the calling thread, which do nothing unless it is a Thread. It is bound only to a core that it may use.
 inline constexpr int no_core = -1;
 bool bind_to_core(int core) noexcept;

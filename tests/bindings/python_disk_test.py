@@ -94,13 +94,33 @@ class ColdReads(unittest.TestCase):
         ):
             self.assert_others_run(lambda db: db.snapshot(), read)
 
-    def test_also_where_the_file_system_does_not_say_that_it_would_wait(self) -> None:
+    def rerun_without_nowait(self, more_source: bytes = b"") -> None:
         shim = self.path.with_name("shim.so")
-        source = b"#include <errno.h>\nlong preadv2() { errno = EOPNOTSUPP; return -1; }"
+        source = b"#include <errno.h>\nlong preadv2() { errno = EOPNOTSUPP; return -1; }" + more_source
         subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", shim], input=source, check=True)
         environment = {**os.environ, "LD_PRELOAD": f"{os.environ.get('LD_PRELOAD', '')} {shim}"}
         command = [sys.executable, __file__, "ColdReads.test_other_threads_run_during_them"]
         subprocess.run(command, env=environment, check=True)
+
+    def test_also_where_the_file_system_does_not_say_that_it_would_wait(self) -> None:
+        self.rerun_without_nowait()
+
+    def test_even_under_a_filter_that_kills_for_mincore(self) -> None:
+        source = b"""
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <stdlib.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+__attribute__((constructor)) static void filter(void) {
+  struct sock_filter steps[] = {
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0), BPF_JUMP(BPF_JMP | BPF_JEQ, SYS_mincore, 0, 1),
+      BPF_STMT(BPF_RET, SECCOMP_RET_KILL_PROCESS), BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW)};
+  prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
+  if (prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){4, steps}) != 0) abort();
+}
+"""
+        self.rerun_without_nowait(source)
 
     def test_and_while_a_transaction_begins_or_writes(self):
         self.assert_others_run(lambda db: db, lambda db: db.snapshot())

@@ -5,6 +5,8 @@
 
 #include <optional>
 
+#include "platform/process.h"
+
 namespace wharf::platform {
 
 // Only a thread that has called this is ever bound, so the application's are left alone.
@@ -16,8 +18,5 @@ int count_allowed_cores();
 // Where to start a thread, if not on the caller's own cores. A real-time thread that never sleeps lets no other run
 // there, so for one of those it is any others that the process began with.
 std::optional<cpu_set_t> cores_away_from_real_time();
-
-// A filter may kill for a system call that it does not expect, so those that only save time are left out under one.
-bool has_call_filter();
 
 }  // namespace wharf::platform
