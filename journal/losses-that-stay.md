@@ -67,6 +67,7 @@ Format 3's header saves the programs that delete only after `MDB_INVALID`. [Six 
 ## A live file's copy that read the header last
 
 Such a copy has the live header and root, and may lack any one block that a piece wrote behind the copier. Once it is back, a check of the contents that skips that block passes.
-So a sure check reads, at every flush, all that the session's pieces have written, and a sample only lowers the rate. The file's times do not help, since the session's own writes change them. Nothing was built.
+So a sure check reads, at every flush, all that the session's pieces have written. The file's times do not help, since the session's own writes change them.
+[A sample of each piece was built](bugs/copy-that-read-the-header-last.md). It caught every harmful copy of a trial that was otherwise read in order, and two in five of those read in any order.
 
-Its script is `admitted/copy-that-read-the-header-last-passes`.
+The script for the rest is `admitted/copy-made-out-of-order-passes`.

@@ -11,6 +11,6 @@ A paused checkpointer could take the tally back. It therefore announces the writ
 
 **Cost.** One small write for each piece. A flush makes no more calls.
 
-**What is left.** A copier that reads the header last is not noticed.
+**What is left.** [A copier that reads the header last](copy-that-read-the-header-last.md) has the tally.
 
 **Test.** `Overwriting.ACopyThatHasTheNewestRootAndLacksItsPagesStopsCommits`.

@@ -1,5 +1,6 @@
 #include "files/overwriting.h"
 
+#include "log/bad_blocks.h"
 #include "store/root.h"
 
 namespace wharf {
@@ -20,6 +21,29 @@ bool lacks_tally(const Region& region, const platform::File& file) {
     if (has_reached(tally, stored)) return false;
     if (std::exchange(last, tally) == tally) return true;
   }
+}
+
+uint64_t digest_of(const Replaced& sample, const RootRef& root) {
+  return checksum(bytes_of(sample), root.checksum);
+}
+
+bool starts_with_zeros(const platform::File& file, uint64_t offset) {
+  decltype(Replaced::bytes) bytes{};
+  return try_read(file, offset, bytes) && all_zeros(bytes);
+}
+
+// Any other bytes there are damage, which must not stop the session, and so is one sector of zeros.
+// The block is reused only after the next root is installed.
+bool has_replaced_bytes(const Region& region, const platform::File& file) {
+  const RootRef root = newest_root(region);
+  const MarkState::Sample& sample = region->marks.samples[root.serial % 2];
+  Replaced found{static_cast<uint32_t>(sample.block.load())};
+  const uint64_t offset = grid_of(region).offset_of_block(found.block);
+  const auto matches = [&] { return digest_of(found, root) == sample.digest.load(); };
+  return found.block != 0 && !caught([&] { file.read_unchecked(offset, found.bytes); }, Errc::io) &&
+         matches() && try_read(file, offset, found.bytes) && matches() &&
+         (!all_zeros(found.bytes) || starts_with_zeros(file, offset + physical_sector_bytes)) &&
+         newest_root(region).serial == root.serial;
 }
 
 // It verifies no checksum, so the answer no proves nothing.
@@ -57,6 +81,7 @@ bool lacks_newest_root(const Region& region, const platform::File& file) {
 // A header that is damaged, or of no format that we know, would keep out a later open just as another's does.
 void notice_overwriting(const Region& region, const FileSet& files) {
   const platform::File& file = files.main_reader();
+  if (has_replaced_bytes(region, file)) return region->marks.overwritten.store(1);
   bool is_own = false;
   caught([&] { is_own = looks_like_own_file(region, file); }, Errc::io);  // the root has a second copy
   if (is_own) return;
@@ -72,6 +97,12 @@ void notice_overwriting(const Region& region, const FileSet& files) {
 uint64_t draw_tally(const Region& region) {
   return (uint64_t{static_cast<uint32_t>(own_tag(region.header().salt))} << tally_count_bits) +
          region->marks.tallies_drawn.fetch_add(1);
+}
+
+void leave_sample(const Region& region, const RootRef& root, const Replaced& sample) {
+  MarkState::Sample& shared = region->marks.samples[root.serial % 2];
+  shared.block.store(sample.block);
+  shared.digest.store(digest_of(sample, root));
 }
 
 void refuse_if_overwritten(const Region& region) {

@@ -6,6 +6,8 @@
 //
 // A copy that was taken during a piece can have that root, and lack blocks that were written behind the copier. But its header
 // is older still. So each piece ends by writing a rising *tally* in the header, and the file must have that too.
+// A copier may also read the header last. So each piece leaves a *sample* of what its lowest write replaced, and the file must
+// not have that. A copy that has this write and lacks another still passes.
 //
 // Each flush looks just before any commit is confirmed. So does each writer of the main file, just before its write. Whoever
 // notices says so in the shared state, for every handle and for the rest of the session. A writer that is paused between its look
@@ -25,6 +27,14 @@ void refuse_if_overwritten(const Region& region);
 
 // For a piece, before it checks the fence. Later holders then draw higher ones.
 uint64_t draw_tally(const Region& region);
+
+// The start of a block, before a piece changed it.
+struct Replaced {
+  uint32_t block = 0;
+  std::array<char, 256> bytes{};
+};
+// For a piece, after its sync. The root must reach that block.
+void leave_sample(const Region& region, const RootRef& root, const Replaced& sample);
 
 inline void check_not_overwritten(const Region& region, const FileSet& files) {
   notice_overwriting(region, files);

@@ -96,6 +96,36 @@ TEST_F(Overwriting, ACopyThatHasTheNewestRootAndLacksItsPagesStopsCommits) {
   expect_stopped_by(copy, database);
 }
 
+// The copier had passed the place of the checkpoint's pages, but not that of its root.
+TEST_F(Overwriting, SoDoesOneThatReadTheHeaderLast) {
+  Database database = Database::open(path_);
+  const auto rows = numbered_rows(500, 100, 3);
+  put_rows(database, "t", rows);
+  std::string before = read_file(path_);
+  database.checkpoint();
+  std::string copy = read_file(path_);
+  const size_t page_bytes = Geometry().page_bytes;
+  const size_t passed = copy.find(rows.at(key_of(250))) / page_bytes * page_bytes;
+  before.resize(copy.size());
+  expect_stopped_by(copy.replace(page_bytes, passed, before, page_bytes, passed), database);
+}
+
+TEST_F(Overwriting, OneSectorOfZerosIsNotTakenForACopy) {
+  const std::string path = dir_.file("new");
+  Database database = Database::open(path);
+  const Table other = database.table("other");
+  put_rows(database, "t", numbered_rows(500, 100, 3));
+  database.checkpoint();
+  const std::string sound = read_file(path), zeros(4096, '\0');
+  for (size_t offset = zeros.size(); offset < sound.size(); offset += zeros.size()) {
+    Transaction change = database.begin();
+    change.put(other, "key", key_of(offset));
+    overwrite(path, offset, zeros);
+    ASSERT_NO_THROW(change.commit()) << offset;
+    overwrite(path, offset, sound.substr(offset, zeros.size()));
+  }
+}
+
 TEST_F(Overwriting, AHeaderThatMakesNoSenseStopsCommitsThoughTheRootIsThere) {
   const Database database = Database::open(path_);
   put_rows(database, "t", {{"before", ""}});

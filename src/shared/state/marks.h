@@ -29,6 +29,13 @@ struct alignas(128) MarkState {
   Atomic<uint64_t> tended_in;
   // Raised once a note of the log that goes so far has been synced. A death costs a second sync.
   Atomic<LogPosition> note_synced;
+  // Of the last two pieces, by the parity of their roots' serials (files/overwriting.h). The digest covers the root and the
+  // block's number, so a sample that is half stored, late or missing matches nothing.
+  struct Sample {
+    Atomic<uint64_t> block, digest;
+  };
+  std::array<Sample, 2> samples;
 };
+static_assert(sizeof(MarkState) == 128, "earlier releases share this layout");
 
 }  // namespace wharf

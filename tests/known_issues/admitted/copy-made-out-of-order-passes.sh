@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# A live main file is copied while a checkpoint happens, with its header read last, and the copy is put back over it. The service commits more, and closes.
+# A live main file is copied out of order, one part before a checkpoint and the rest after it, and the copy is put back over it. The service commits more, and closes.
 # Right: those commits are refused, or their rows can be read afterwards. CONTROL=1 reads the header first.
 source "$(dirname "$0")/../lib.sh"
 source "$here/common.bash"
@@ -7,7 +7,7 @@ source "$here/common.bash"
 saw=$(python3 -W ignore - <<'PYTHON'
 import contextlib, os, shutil, wharf
 keys = [b"%06d" % n for n in range(5000)]
-for sixteenths in range(15, 0, -1):  # how much is copied before the checkpoint
+for sixteenths in range(15, 0, -1):  # which part is copied before the checkpoint
     shutil.rmtree("d", ignore_errors=True), os.mkdir("d")
     db = wharf.open("d/db")
     table = db.table("t")
@@ -16,10 +16,12 @@ for sixteenths in range(15, 0, -1):  # how much is copied before the checkpoint
         fill(), db.checkpoint()
     fill()
     with open("d/db", "rb", buffering=0) as live, open("copy", "wb", buffering=0) as copy:
-        copy.write(live.read(os.path.getsize("d/db") * sixteenths // 16 >> 17 << 17))
+        offset = os.path.getsize("d/db") * sixteenths // 16 >> 17 << 17
+        header, part = os.pread(live.fileno(), 4096, 0), os.pread(live.fileno(), 1 << 17, offset)
         db.checkpoint()
         copy.write(live.readall())
-        if os.environ["CONTROL"] != "1": os.pwrite(copy.fileno(), os.pread(live.fileno(), 4096, 0), 0)
+        os.pwrite(copy.fileno(), part, offset)
+        if os.environ["CONTROL"] == "1": os.pwrite(copy.fileno(), header, 0)
     with db.snapshot() as snapshot: list(snapshot.scan(table))
     shutil.copyfile("copy", "d/db")
     confirmed = []
