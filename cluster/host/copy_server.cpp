@@ -44,7 +44,7 @@ std::optional<CopyPart> CopyServer::read(const Name& standby, const CopyWish& wi
   };
   if (!client.copy || (!goes_on() && wish != client.first_wish)) begin(standby, client, wish, bytes_max);
   const PageId first = goes_on() ? wish.at.offset : 0;
-  if (std::exchange(client.asked, first) != first) client.progressed_at = time_now();
+  client.reach(first);
   return client.copy->part_at(first);
 } catch (const std::exception&) {
   clients_.erase(standby);
@@ -57,10 +57,22 @@ std::optional<CopyPart> CopyServer::read_ahead(const Name& standby) {
   if (found == clients_.end()) return std::nullopt;
   Client& client = found->second;
   std::optional<CopyPart> part = client.copy ? client.copy->next_part() : std::nullopt;
-  if (!part) return part;
-  client.asked = part->at.offset;
-  client.progressed_at = time_now();
+  if (part) client.reach(part->at.offset);
   return part;
+}
+
+// The landmark stays, so the next copy builds on what the standby has staged.
+void CopyServer::abandon(const Name& standby) {
+  const auto found = clients_.find(standby);
+  if (found == clients_.end() || !found->second.copy) return;
+  clients_.erase(found);
+  hold_log();
+}
+
+void CopyServer::Client::reach(PageId part) {
+  if (part <= asked) return;
+  asked = part;
+  progressed_at = time_now();
 }
 
 void CopyServer::begin(const Name& standby, Client& client, const CopyWish& wish, size_t bytes_max) {
@@ -92,6 +104,7 @@ void CopyServer::begin(const Name& standby, Client& client, const CopyWish& wish
               since.own == no_position ? "a copy of every page" : "a copy of the pages that have changed"));
   client.first_wish = wish;
   client.counts_on = since.staged ? basis : replica::CopyBasis{.own = basis.own};
+  client.asked = 0;
   client.progressed_at = time_now();
   client.copy.emplace(std::move(sender), since, bytes_max, bytes_per_second_, ring_);
 }

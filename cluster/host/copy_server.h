@@ -19,6 +19,7 @@ class CopyServer {
   // As Engine::read_copy, but it may also throw Error.
   std::optional<CopyPart> read(const Name& standby, const CopyWish& wish, size_t bytes_max);
   std::optional<CopyPart> read_ahead(const Name& standby);
+  void abandon(const Name& standby);
   // Call it about once a second. Throws Error or Refused.
   void tend(const Status& status);
 
@@ -33,9 +34,11 @@ class CopyServer {
     std::optional<OutgoingCopy> copy;  // until the standby has installed it
     CopyWish first_wish;
     replica::CopyBasis counts_on;  // for the pages that the copy leaves out
-    PageId asked = 0;
+    PageId asked = 0;              // the furthest part of this copy
     CommitNumber needs_log_after = 0;
     Time progressed_at{};
+
+    void reach(PageId part);
   };
 
   void begin(const Name& standby, Client& client, const CopyWish& wish, size_t bytes_max);

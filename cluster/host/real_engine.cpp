@@ -285,6 +285,10 @@ std::optional<CopyPart> RealEngine::read_copy_ahead(const Name& standby) {
   return refusing([&] { return copies_.value().read_ahead(standby); });
 }
 
+void RealEngine::abandon_copy(const Name& standby) {
+  refusing([&] { copies_.value().abandon(standby); });
+}
+
 // A copy leaves out the pages that equal this host's own. So it begins again if more commits have been confirmed here since.
 replica::CopyReceiver& RealEngine::receiver() const {
   const CommitNumber confirmed = has_history() ? replica_->settle_confirmed() : 0;

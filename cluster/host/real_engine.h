@@ -86,6 +86,7 @@ class RealEngine final : public Engine {
   void end_spare() override { end_spare_(); }
   std::optional<CopyPart> read_copy(const Name& standby, const CopyWish& wish, size_t bytes_max) override;
   std::optional<CopyPart> read_copy_ahead(const Name& standby) override;
+  void abandon_copy(const Name& standby) override;
   CopyWish copy_wish() const override;
   void write_copy(const CopyPart& part) override;
   std::vector<PageId> take_damage_report() override {

@@ -4,6 +4,7 @@
 
 #include "base/scope_exit.h"
 #include "files/quorum_file.h"
+#include "host/capacity.h"
 #include "host/glance.h"
 #include "host/inquiry.h"
 #include "host/rights.h"
@@ -259,6 +260,7 @@ void Service::run() {
     if (now < look_at) continue;
     look_at = now + Settings().tick() / 2;
     put_up_with([&] { observer_.look(now); });
+    put_up_with([&] { tend_capacity(engine_, relay_); });
     put_up_with([&] { relay_.share(observer_.condition(mode_, probe_.failure())); });
     put_up_with([&] { desk_.serve(std::bind_front(&Service::answer, this), now); });
     put_up_with([&] { enrol_if_due(now); });

@@ -38,6 +38,7 @@ auto fields(Value& v) {
   if constexpr (Is<Value, Voter>) return std::tie(v.name, v.address, v.session);
   if constexpr (Is<Value, Commission>) return std::tie(v.session, v.first, v.voters, v.proven, v.awaited);
   if constexpr (Is<Value, Condition>) return std::tie(v.mode, v.disk_fails, v.weaknesses);
+  if constexpr (Is<Value, Capacity>) return std::tie(v.pages);
   if constexpr (Is<Value, WantPages>) return std::tie(v.pages);
   if constexpr (Is<Value, Refusal>) return std::tie(v.cause, v.has_parted);
 }

@@ -124,7 +124,19 @@ void Relay::share(Condition own) {
 }
 
 void Relay::send_condition(Link& link) const {
-  if (!link.connection.stream().peer_is_old()) link.connection.send(condition_);
+  if (link.connection.stream().dialect() >= Dialect::with_condition) link.connection.send(condition_);
+}
+
+void Relay::share(Capacity own) {
+  if (std::exchange(capacity_, own) == own) return;
+  for (Link& link : links_) {
+    if (link.has_greeted && !link.is_closed) send_capacity(link);
+  }
+}
+
+void Relay::send_capacity(Link& link) const {
+  if (link.connection.stream().dialect() >= Dialect::with_capacity && capacity_)
+    link.connection.send(*capacity_);
 }
 
 std::map<Name, Condition> Relay::conditions() const {
@@ -283,6 +295,8 @@ void Relay::read(Link& link) {
     if (std::holds_alternative<Append>(*message)) link.refusal.clear();
     if (const auto* condition = std::get_if<Condition>(&*message)) {
       link.condition = *condition;
+    } else if (const auto* capacity = std::get_if<Capacity>(&*message)) {
+      capacities_[link.peer] = *capacity;
     } else {
       participant_->receive(link.peer, *message, steady_now());
     }
@@ -336,8 +350,11 @@ void Relay::admit(Link& link, const Greeting& theirs) {
   link.peer = theirs.from;
   link.has_greeted = true;
   link.heard_at = steady_now();
-  if (link.connection.stream().peer_is_old()) link.condition.emplace();
+  const Dialect dialect = link.connection.stream().dialect();
+  if (dialect < Dialect::with_condition) link.condition.emplace();
+  if (dialect < Dialect::with_capacity) capacities_[link.peer] = {UINT32_MAX};
   send_condition(link);
+  send_capacity(link);
   failures_.erase(link.address);
   participant_->connected(link.peer, steady_now());
 }

@@ -64,6 +64,10 @@ class Relay {
   void share(Condition own);
   // Of each peer that has told its own. One of release 0.6 tells none, and passes for sound and private.
   std::map<Name, Condition> conditions() const;
+  void share(Capacity own);
+  Capacity capacity() const { return capacity_.value_or(Capacity()); }
+  // The last that each peer has told, even if its link has closed since. One before release 0.7.2 passes for boundless.
+  const std::map<Name, Capacity>& capacities() const { return capacities_; }
   bool listens_to(const Name& peer) const { return elected_ && elected_->listens_to(peer); }
 
   void link_to_spare(Descriptor socket);
@@ -109,6 +113,7 @@ class Relay {
   bool is_of_our_kind(const Link& link, const Greeting& theirs);
   void admit(Link& link, const Greeting& theirs);
   void send_condition(Link& link) const;
+  void send_capacity(Link& link) const;
   void carry_out(const Output& output);
   Link* link_to(const Name& peer);
   void attempt(Link& link, const std::function<void()>& work);
@@ -131,6 +136,8 @@ class Relay {
   std::optional<Greeting> rival_;
   std::map<Name, Time> shunned_until_;
   Condition condition_;
+  std::optional<Capacity> capacity_;
+  std::map<Name, Capacity> capacities_;
   std::map<std::string, Time>
       led_here_at_;  // addresses whose last attempt did. A name or a floating address may move
   Dialer dialer_;

@@ -16,8 +16,10 @@ namespace {
 constexpr std::array<unsigned char, 5> key_identity{'w', 'h', 'a', 'r', 'f'};
 constexpr const char* cipher_name = "TLS_AES_128_GCM_SHA256";
 constexpr std::array<unsigned char, 2> cipher_id{0x13, 0x01};
-// Relays name this in the handshake if they know Condition. Those of release 0.6 pass over it.
-constexpr std::array<unsigned char, 8> extension{7, 'w', 'h', 'a', 'r', 'f', '/', '7'};
+// Relays offer these in the handshake, newest first. Each ends with the digit of its Dialect. Those of release 0.6 pass over them.
+constexpr size_t extension_bytes = 8;
+constexpr std::array<unsigned char, 2 * extension_bytes> extensions{7, 'w', 'h', 'a', 'r', 'f', '/', '8',
+                                                                    7, 'w', 'h', 'a', 'r', 'f', '/', '7'};
 constexpr size_t key_digits = 2 * sizeof(Key);
 
 Refused tls_failure() {
@@ -68,10 +70,14 @@ int find_key(SSL* ssl, const unsigned char* /*identity*/, size_t /*size*/, SSL_S
 int accept_extension(SSL* /*ssl*/, const unsigned char** chosen, unsigned char* size,
                      const unsigned char* offered, unsigned int offered_size, void* /*given*/) {
   const unsigned char* end = offered + offered_size;
-  if (std::search(offered, end, extension.begin(), extension.end()) == end) return SSL_TLSEXT_ERR_NOACK;
-  *chosen = &extension[1];
-  *size = extension[0];
-  return SSL_TLSEXT_ERR_OK;
+  for (size_t at = 0; at < extensions.size(); at += extension_bytes) {
+    const unsigned char* extension = &extensions[at];
+    if (std::search(offered, end, extension, extension + extension_bytes) == end) continue;
+    *chosen = &extension[1];
+    *size = extension[0];
+    return SSL_TLSEXT_ERR_OK;
+  }
+  return SSL_TLSEXT_ERR_NOACK;
 }
 
 }  // namespace
@@ -117,7 +123,7 @@ TlsContext::TlsContext(const Key& key) : key_(key), context_(SSL_CTX_new(TLS_met
   require(context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
           SSL_CTX_set_ciphersuites(context, cipher_name) == 1 && SSL_CTX_set_num_tickets(context, 0) == 1 &&
           SSL_CTX_set_app_data(context, &key_) == 1);
-  require(SSL_CTX_set_alpn_protos(context, extension.data(), extension.size()) == 0);
+  require(SSL_CTX_set_alpn_protos(context, extensions.data(), extensions.size()) == 0);
   SSL_CTX_set_alpn_select_cb(context, accept_extension, nullptr);
   SSL_CTX_set_psk_use_session_callback(context, offer_key);
   SSL_CTX_set_psk_find_session_callback(context, find_key);
@@ -153,11 +159,11 @@ size_t TlsStream::write(std::string_view bytes) {
   return moved;
 }
 
-bool TlsStream::peer_is_old() const {
+Dialect TlsStream::dialect() const {
   const unsigned char* chosen = nullptr;
   unsigned int size = 0;
   SSL_get0_alpn_selected(ssl_.get(), &chosen, &size);
-  return size == 0;
+  return size == 0 ? Dialect::plain : static_cast<Dialect>(chosen[size - 1] - '0');
 }
 
 uint64_t TlsStream::bytes_arrived() const {

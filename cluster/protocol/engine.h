@@ -61,6 +61,8 @@ class Engine {
   virtual std::optional<CopyPart> read_copy(const Name& standby, const CopyWish& wish, size_t bytes_max) = 0;
   // The part after the last that was read for this standby, if that is ready. Throws Refused.
   virtual std::optional<CopyPart> read_copy_ahead(const Name& standby) = 0;
+  // Lets go of what was held for the copy that this standby was being sent, if any.
+  virtual void abandon_copy(const Name& /*standby*/) {}
   // Its cursor is where the copy that is being received goes on, or all zeroes if there is none.
   virtual CopyWish copy_wish() const = 0;
   // Takes the part at that cursor, or a first part. Parts are set aside, and the last replaces the database and

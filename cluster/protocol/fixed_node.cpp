@@ -53,6 +53,7 @@ void FixedNode::dispatch(const Context& context, const Name& peer, const Message
   if (const auto* refusal = std::get_if<Refusal>(&message)) {
     const std::string line = "'" + peer + "' refused this node: " + refusal->cause;
     if (!leader_) refusal_ = {line, refusal->has_parted};
+    if (leader_) leader_->was_refused(context, peer);
     return context.note(line);
   }
   if (leader_) {

@@ -58,6 +58,17 @@ void Leader::receive(const Name& from, const WantCopy& want) {
   standby.wish = standby.owes_part_ahead ? std::nullopt : std::optional(want.wish);
 }
 
+// A standby that cannot store its copy may never be able to, and must not hold a snapshot and the log until then.
+void Leader::was_refused(const Context& context, const Name& by) {
+  if (const auto found = standbys_.find(by); found != standbys_.end()) {
+    Standby& standby = found->second;
+    standby.wish.reset();
+    standby.part_ahead.reset();
+    standby.owes_part_ahead = false;
+  }
+  context.engine.abandon_copy(by);
+}
+
 void Leader::step(const Context& context, const Links& links, bool is_recorded) {
   prove_own_syncs(context);
   is_open_ = is_open_ || (is_recorded && quorum_has_first(context));

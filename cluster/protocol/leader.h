@@ -20,6 +20,7 @@ class Leader {
 
   void receive(const Context& context, const Name& from, const Ack& ack, Links& links);
   void receive(const Name& from, const WantCopy& want);
+  void was_refused(const Context& context, const Name& by);
   void forget(const Name& peer) { standbys_.erase(peer); }
 
   // `is_recorded` says that etcd has this epoch's voters. Nothing is confirmed before that.

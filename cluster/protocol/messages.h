@@ -112,7 +112,15 @@ struct Condition {
   bool operator==(const Condition&) const = default;
 };
 
-using Message = std::variant<Pulse, Append, Ack, WantCopy, Copy, Refusal, Commission, WantPages, Condition>;
+// Likewise, how many pages its host has room for. 0 while it has no database.
+struct Capacity {
+  uint32_t pages = 0;
+
+  bool operator==(const Capacity&) const = default;
+};
+
+using Message =
+    std::variant<Pulse, Append, Ack, WantCopy, Copy, Refusal, Commission, WantPages, Condition, Capacity>;
 
 // A spare goes by its host's name and an ending that no member's can have.
 inline Name spare_of(const Name& host) {

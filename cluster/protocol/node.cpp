@@ -100,6 +100,7 @@ void Node::dispatch(const Context& context, const Name& peer, const Message& mes
   if (const auto* refusal = std::get_if<Refusal>(&message)) {
     complain(context, "'" + peer + "' refused this node: " + refusal->cause);
     if (refusal->has_parted) session_.parted = complaint_;
+    if (session_.leader) session_.leader->was_refused(context, peer);
     return;
   }
   if (const auto* pulse = std::get_if<Pulse>(&message)) links_.receive(peer, *pulse, context.now);

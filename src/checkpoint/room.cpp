@@ -9,6 +9,7 @@
 #include "checkpoint/load.h"
 #include "files/file_header.h"
 #include "files/marks.h"
+#include "shared/node.h"
 #include "store/root_writer.h"
 
 namespace wharf {
@@ -23,6 +24,8 @@ constexpr uint64_t unused_segments_max = 2;
 constexpr uint64_t roomy_disk_bytes = 16 << 20;
 constexpr uint64_t unshared_bytes_max = 128 << 20;  // a commit waits for the copy, and so do reads
 constexpr uint64_t bytes_for_a_name = 512 << 10;    // left free for the rename of a new file
+constexpr uint64_t standbys_segments = 6;           // whole ones, which its log may be unable to give back
+constexpr uint64_t overhead_share = 16;  // of new blocks: for maps, sheets, the reserve, and growing ahead
 
 uint32_t groups_below(const Grid& grid, PageId page_limit) {
   return grid.group_of(page_limit - 1) + 1;
@@ -45,6 +48,18 @@ bool is_covered(const Region& region, PageId id) {
 bool is_short(const RoomState& room) {
   return room.groups_wanted.load() > room.groups_covered.load() ||
          room.pages_wanted.load() > room.pages_covered.load();
+}
+
+// A group that has been begun has its room on every host, unless the database is smaller than that. An erase may have as much
+// more as a full standby can take from its reserve.
+bool is_past_quorums_room(const Region& region, PageId id, bool is_for_erase = false) {
+  const uint64_t pages_max = region->node.quorum_pages_max.get();
+  if (pages_max == 0 || id < pages_max || !awaits_relay(region)) return false;
+  const Grid grid = grid_of(region);
+  if (is_for_erase && id - pages_max < std::min<uint64_t>(pages_max, grid.first_page(paused_writers - 1)))
+    return false;
+  const PageId wanted = region->checkpoint.room.pages_wanted.load();
+  return wanted < grid.group_pages ? id >= wanted : grid.group_of(id) >= groups_below(grid, wanted);
 }
 
 // Runs `allocate`, which makes room for all that is wanted.
@@ -438,13 +453,40 @@ void unshare_blocks(const Region& region, const FileSet& files) {
   });
 }
 
+PageId pages_that_fit(const Region& region, const FileSet& files, PageId before) {
+  const uint64_t free = files.main().disk_room();
+  if (free == UINT64_MAX) return UINT32_MAX;
+  const Grid grid = grid_of(region);
+  const PageId covered = pages_covered(region->checkpoint.room);
+  const uint64_t all = free + files.main().status().allocated + files.side().log().status().allocated;
+  const uint64_t segment = uint64_t{log_copies} * region.header().segment_bytes;
+  const uint64_t for_log = std::clamp(all / 2, segment, standbys_segments * segment);
+  const uint64_t taken =
+      grid.offset_of_block(blocks_needed(region, Reserve::whole)) + spare_bytes(region) + for_log;
+  const uint64_t blocks = (all - std::min(all, taken)) / grid.page_bytes;
+  if (blocks == 0) return std::min(covered, before);
+  // It is rounded, so that a busy disk seldom changes the answer.
+  const uint64_t step = std::max<uint64_t>(std::bit_floor(blocks / overhead_share), 1);
+  return std::min<uint64_t>(covered + (blocks - blocks / overhead_share) / step * step, UINT32_MAX);
+}
+
+void check_quorum_has_room(const Region& region, std::span<const PageId> created, bool is_for_erase) {
+  if (!created.empty() && is_past_quorums_room(region, std::ranges::max(created), is_for_erase)) {
+    fail<QuorumLacksSpace>(
+        Errc::no_space, region.path(),
+        "cannot grow, since too few of its quorum's hosts have room; free some disk space on them");
+  }
+}
+
 uint32_t pages_lacking_room(const Region& region, PageId id, const HasGroupOf& has_group_of) {
+  const auto rest_of_group = [&] { return grid_of(region).group_pages - grid_of(region).index_of(id); };
+  if (is_past_quorums_room(region, id)) return rest_of_group();
   const RoomState& room = region->checkpoint.room;
   if (!is_short(room) || is_covered(region, id)) return 0;
   const PageId covered = pages_covered(room);
   if ((id < covered || covered >= grid_of(region).group_pages) && has_group_of(id)) return 0;
   reached("room.gap_passed_over");
-  return grid_of(region).group_pages - grid_of(region).index_of(id);
+  return rest_of_group();
 }
 
 // A group got room for a whole image with its first page, unless the database was smaller than that.

@@ -22,6 +22,9 @@
 // A closed database has no log, and the disk may fill before its next commit. So past the reserve the file has a *spare*: as
 // much allocated space as the smallest log needs. A log that finds no room takes that space, and the last closer puts it back.
 //
+// A quorum can neither confirm nor take back a commit that most voters cannot store, so it would answer nothing more. Each host
+// therefore tells the others how many pages it has room for, and a primary begins no group past what a majority has.
+//
 // An allocation counts once it has been synced. Otherwise a power cut could undo it. And on ext4 with no journal,
 // a flush of the log can store the main file's inode without the block of extents that it has come to lead to.
 #pragma once
@@ -74,6 +77,17 @@ void complete_spare(const Region& region, const FileSet& files);
 // are then lost for good. So any other user lends these first, and the rest only if it can have one of them again. They are the
 // same each time, so that root still finds the rest. None if there is no rest worth keeping, or if the log has found room.
 Extent spare_on_trial(const Region& region, const FileSet& files);
+
+// How many pages the database could have here, if the log gave back all that it can do without. It errs low. While there is no
+// room it stays within the answer `before`, so that what erases have taken past that does not raise it.
+PageId pages_that_fit(const Region& region, const FileSet& files, PageId before);
+
+// The Errc::no_space of a primary whose own disk may have room.
+struct QuorumLacksSpace : Error {
+  using Error::Error;
+};
+// Call before ordering a commit of this host's own that creates these pages. One on the way to an erase may have a few more.
+void check_quorum_has_room(const Region& region, std::span<const PageId> created, bool is_for_erase);
 
 // Whether the main file or the log has any page in that page's group.
 using HasGroupOf = std::function<bool(PageId)>;

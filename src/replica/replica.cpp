@@ -183,6 +183,8 @@ void Replica::append(std::span<const Shipped> commits) {
   RecordTime time = parts.commits.find(parts.commits.last().number).value().time;
   const Recorder::Build build = [&](Draft& draft) {
     draft.adopt(std::span(parts.entries).subspan(arrival->first_entry, arrival->entry_count));
+    // It may be an erase that took from its primary's reserve, and nothing is answered until most voters have it.
+    if (arrival->by_quorum && !arrival->is_confirmed) parts.recorder.committer().let_use_reserve();
   };
   const NodeEdit edit = [&](NodeStep& step) {
     const Place& place = arrival->place;

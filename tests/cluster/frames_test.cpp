@@ -20,7 +20,8 @@ std::vector<Message> every_message() {
           Refusal{"why"},
           Commission{1, {2, 3, 4}, {{"a", "here", 6}}, 5, 7},
           WantPages{{1, 2}},
-          Condition{0640, true, {"is weak"}}};
+          Condition{0640, true, {"is weak"}},
+          Capacity{1}};
 }
 
 Record full_record() {
@@ -65,9 +66,9 @@ TEST(Frames, TheBytesChangeOnlyWithTheVersion) {
   append_frame(stream, Greeting{.database = "d", .page_format = "f", .from = "a", .to = "b"});
   for (const Message& message : every_message()) {
     // A Commission stays on its host, and a peer that does not know WantPages refuses only that link.
-    // One that does not know Condition is sent none.
+    // One that does not know Condition or Capacity is sent none.
     if (!std::holds_alternative<Commission>(message) && !std::holds_alternative<WantPages>(message) &&
-        !std::holds_alternative<Condition>(message))
+        !std::holds_alternative<Condition>(message) && !std::holds_alternative<Capacity>(message))
       append_frame(stream, message);
   }
   EXPECT_EQ(body_of(Message(WantPages{{2}})), "\7\1\0\0\0\2\0\0\0"s);
@@ -88,7 +89,7 @@ TEST(Frames, DamageIsRefusedWithItsCause) {
   std::string ack = body_of(Message(Ack()));
   ack.back() = 2;
   EXPECT_THAT(refusal_of([&] { decode_message(ack); }), HasSubstr("flag"));
-  EXPECT_THAT(refusal_of([] { decode_message("\11"); }), HasSubstr("no message of kind 9"));
+  EXPECT_THAT(refusal_of([] { decode_message("\12"); }), HasSubstr("no message of kind 10"));
   EXPECT_THAT(refusal_of([] { decode_greeting(body_of(Greeting{.version = 3}) + "more"); }),
               HasSubstr("version 3"));
 }

@@ -65,6 +65,9 @@ struct NodeState {
   alignas(128) Counter primary_confirmed;
   Counter primary_heard_at;
   std::array<Counter, 32> primary_address;
+
+  // checkpoint/room.h. A hint, from the relay: how many pages enough of the other voters have room for. 0 if it does not know.
+  Counter quorum_pages_max;
 };
 
 }  // namespace wharf

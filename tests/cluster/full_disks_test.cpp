@@ -1,0 +1,81 @@
+// Clusters whose standbys have less room than their primary, through the programs that users run.
+#include <sys/mount.h>
+
+#include "base/fail.h"
+#include "fleet.h"
+#include "refusals.h"
+#include "wharf/operations.h"
+
+namespace wharf::cluster::test {
+namespace {
+
+using namespace std::chrono_literals;
+
+class FullDisks : public testing::Test {
+ protected:
+  void SetUp() override {
+    if (unshare(CLONE_NEWNS) != 0 || mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) != 0)
+      GTEST_SKIP() << "this needs the right to mount";
+    for (const Site* host : {&b_, &c_})
+      ASSERT_EQ(mount("none", folder_of(*host).c_str(), "tmpfs", 0, "size=100m,mode=700"), 0);
+    for (Site* host : {&a_, &b_, &c_}) host->relay_options = {"--join", a_.address()};
+  }
+  void TearDown() override {
+    for (const Site* host : {&b_, &c_}) umount2(folder_of(*host).c_str(), MNT_DETACH);
+  }
+
+  static std::string folder_of(const Site& host) { return std::filesystem::path(host.path()).parent_path(); }
+
+  // More than the standbys have room for.
+  void load() {
+    for (int batch = 0; batch < 240; ++batch) {
+      primary_.update([&](Transaction& each) {
+        for (int row = 0; row < 500; ++row)
+          each.put(rows_, std::to_string(1'000'000 + batch * 500 + row), std::string(1000, 'x'));
+      });
+    }
+  }
+
+  wharf::test::TempDir directory_;
+  std::string key_ = directory_.file("key");
+  Site a_{"a", key_};
+  Site b_{"b", key_};
+  Site c_{"c", key_};
+  Database primary_ = Database::open(a_.path(), {.timeout = 40s});
+  Table rows_ = primary_.table("rows");
+};
+
+TEST_F(FullDisks, AQuorumRefusesToOutgrowMostVotersAndGoesOn) {
+  const EtcdServer etcd;
+  a_.expect_command({"init", "--key-out", key_, "--etcd", etcd.options().endpoints.front()}, 0,
+                    "is a primary now");
+  for (Site* host : {&a_, &b_, &c_}) {
+    host->relay_options.insert(host->relay_options.end(),
+                               {"--failover-after", "10"});  // so that 'a' stays the primary
+    host->start();
+  }
+  a_.await_status(0, "voters    a, b, c");
+  const std::optional<Error> refusal = caught([&] { load(); }, Errc::no_space);
+  ASSERT_THAT(refusal.value().what(), HasSubstr("too few of its quorum's hosts have room"));
+
+  primary_.update([&](Transaction& each) { each.erase(rows_, "1000000"); });
+  for (const Site* host : {&a_, &b_, &c_}) {
+    Snapshot snapshot = host->open().snapshot();
+    const Table rows = snapshot.find_table("rows").value();
+    EXPECT_FALSE(snapshot.get(rows, "1000000"));
+    EXPECT_TRUE(snapshot.get(rows, "1020000"));
+  }
+}
+
+TEST_F(FullDisks, AStandbyWithNoRoomForItsCopyHoldsNoSnapshotOnThePrimary) {
+  load();
+  a_.expect_command({"init", "--lagging", "--key-out", key_}, 0, "is a primary now");
+  a_.start();
+  b_.start();
+  a_.await_log("No space left");
+  primary_.update([&](Transaction& each) { each.drop_table(rows_); });
+  compact(primary_, {.snapshot_wait = 40s});
+}
+
+}  // namespace
+}  // namespace wharf::cluster::test
