@@ -38,12 +38,23 @@ The rates were not compared, since at one cut in 400 that would take thousands.
 **Syncing each unlinked file has no target here.** The log gets that already, which leaves the note. Another 125 cuts of 0.7.0 lost nothing, and `e2fsck`'s reports were kept. In two, the directory's block failed its checksum.
 In one, a stale inode claimed blocks of live files, and at 4 MB it was no note.
 
-**No cure was built.** Both faults are in blocks that the file system shares between files, and any program that makes a file in that folder rewrites them.
+**No cure was found.** Both faults are in blocks that the file system shares between files, and any program that makes a file in that folder rewrites them.
 
 | considered | why not |
 |---|---|
 | `syncfs` after each new file, to store the descriptor | Each session would wait for all other programs' writes. A cut just before it does the same harm, and it does nothing for a torn directory |
-| Keep the side files between sessions | It would make both rarer. But it changes what a closed database leaves, and how an open judges a log that it finds, so it is not small |
+| Keep the side files between sessions | It was tried, and still lost: see below |
 | Refuse that file system | It would stop programs that work there today |
+
+**Keeping the log was built as a trial, and is no cure.** The last close emptied the log, and the next first opener used it again. A second variant kept the note too. The script ran on all three side by side, for 22 minutes.
+
+| kept between sessions | power cuts | cuts that cost a database | of those, `e2fsck` aborted | or the directory was torn |
+|---|--:|--:|--:|--:|
+| nothing | 2,105 | 4 | 2 | 2 |
+| the log | 2,060 | 2 | 1 | 1 |
+| the log and the note | 2,054 | 2 | 2 | 0 |
+
+Those are too few to show a lower rate. Each session still made its door, which is a socket and cannot be bound again. One run of the last variant also ended early, with an open that found no space, which was not traced.
+On such a file system, keeping the log failed 60 of the 678 tests of operations that ran in five minutes, all of which pass there without it. Many only expect a closed database to be one file. But tests of the log's access list failed too, and a salvage refused its target's name. The trial was dropped.
 
 **Script.** `tests/known_issues/run suspected/short-sessions-with-no-journal-lose-their-log`. It depends on chance, so a pass proves nothing.
