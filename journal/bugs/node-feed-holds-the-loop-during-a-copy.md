@@ -4,11 +4,8 @@ This was a lead from a tester, which is a model. It repeats in asyncio and in No
 
 **Cause.** Both read the feed's next commit on the loop. That pins a snapshot, which waits in `Lane::pin_on_node` until the copy is whole.
 
-**Fix, for asyncio.** On a standby it reads the next commit on another thread.
+**What failed.** In eb65add9, asyncio read each commit on another thread on a standby. The next tester found that feed 10 to 75 times slower, and stopped while the loop's executor was full, so it was undone.
+A read that refuses to wait for a copy is left to try.
 
-**Test.** `test_a_feed_leaves_the_loop_free_while_a_standby_installs_a_copy` in `python.aio`. It fails without the fix.
-
-**Cost.** On a standby, each commit of the feed takes a trip to a thread.
-
-**Still open.** Node's feed does it yet, as `standbys/node-feed-holds-the-loop-during-a-copy` shows. No fix was tried there. `inOwnThread` would start a thread for each commit, and neither `close` nor a signal can end its wait.
+**Still open.** Both do it yet, as `standbys/node-feed-holds-the-loop-during-a-copy` shows for Node. No fix was tried there. `inOwnThread` would start a thread for each commit, and neither `close` nor a signal can end its wait.
 From reading, a walk over a large commit's changes and a local snapshot wait in the same place, in both languages. Neither is asynchronous.

@@ -304,17 +304,6 @@ class Aio(unittest.IsolatedAsyncioTestCase):
         await self.put(b"second")
         self.assertEqual([change.key for change in await anext(feed)], [b"first"])
 
-    async def test_a_feed_leaves_the_loop_free_while_a_standby_installs_a_copy(self):
-        feed = self.db.feed(self.db.blocking.enable_feed("t"))
-        await asyncio.gather(anext(feed), self.put(b"k"))
-        subprocess.run([os.environ["SET_ROLE"], self.path, "copying"], check=True)
-        waiter = await self.start(anext(feed))
-        await asyncio.sleep(0.1)
-        self.assertFalse(waiter.done())
-        await self.db.close()
-        with self.assertRaises(wharf.WaitInterruptedError):
-            await waiter
-
     async def test_a_bad_wait_raises_its_cause(self):
         with self.assertRaisesRegex(wharf.NotFoundError, "no table"):
             await self.db.wait_for_change(wharf.Table(12345), self.db.snapshot().position())

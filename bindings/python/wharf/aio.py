@@ -173,27 +173,14 @@ class Database:
         with await asyncio.to_thread(self.blocking.feed, after) as feed:
             self._feeds.add(feed)
             while True:
-                self._check_not_interrupted()
+                if self._closing is not None:
+                    raise wharf.WaitInterruptedError("the handle was closed")
                 self._check_usable()
-                if commit := await self._next_of(feed):
+                if commit := feed.next():
                     yield commit
                     await asyncio.sleep(0)  # or a backlog would keep the loop to itself
                 else:
                     await self._await(self._notifier.expect_feed(feed.point()))
-
-    async def _next_of(self, feed: wharf.Feed) -> wharf.FeedCommit | None:
-        """A standby's read waits while its relay installs a copy."""
-        if self.blocking.role()["role"] != "standby":
-            return feed.next()
-        try:
-            return await asyncio.to_thread(feed.next)
-        except wharf.Error:
-            self._check_not_interrupted()
-            raise
-
-    def _check_not_interrupted(self) -> None:
-        if self._closing is not None:
-            raise wharf.WaitInterruptedError("the handle was closed")
 
     async def close(self) -> None:
         """Finish the commits that have begun, end other waits with WaitInterruptedError, and close."""

@@ -212,6 +212,10 @@ int process_id() {
   return World::current().scheduler.process().id;
 }
 
+bool has_call_filter() {
+  return false;
+}
+
 int parent_process_id() {
   return 0;
 }
