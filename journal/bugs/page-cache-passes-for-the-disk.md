@@ -21,17 +21,24 @@ A recovery does the same for both copies of the log, whether or not a sync fails
 
 The kernel then tells Wharf nothing, as `record/copy-whose-failed-sync-was-ignored-takes-commits` showed.
 
-**Fix.** A main file that is known to be stored has a label: an extended attribute that is made of its inode, its time of birth and its last session's tag. A closed file's also has its time of change, which no copier can set.
-A crashed file's counts only if its times of change and of modification are equal, which `cp -a` spoils. A first opener that finds no fitting label compares all that is cached with the disk, and stores what the disk lacks.
+**Fix.** A main file that is known to be stored has a label, which is an extended attribute. One half is made of its inode and time of birth, and the other also of its last session's tag.
+A first opener that finds no label, or another file's, compares all that is cached with the disk, and stores what the disk lacks. The file's own label with another tag may come from a copy over it, but also from a kill between
+the header's change and the label's. So then it compares the first 64 MiB, and the rest only if they differ. A label of 0.7.1 that fitted still does.
 A stamp in the header was rejected, since reading a copy would then change its bytes.
 
-**Cost.** A few calls in each first open, first commit and close. After a copy, a restore, a rename, a `chmod` or a session of an earlier release, the first open reads the cached part of the file from the disk, while other opens wait.
-With no extended attributes, every first open does. A system call filter may kill for `mincore`, so under one the whole file counts as cached.
+**Cost.** Three calls in each first open, and two in a session's first commit. The first open of a new copy, a restored file or one that has never had a label reads its cached part from the disk, while other opens wait.
+So does that of a file whose label of 0.7.1 is out of date. That took 1.3 s for 2 GB, and no timeout ends it. A system call filter may kill for `mincore`, so under one the whole file counts as cached.
 
 **What failed.** At first it compared 64 MiB and dropped the rest from the cache. A tester, which is a model, found that this left a cold cache, and spared pages that an onlooker had mapped. So 0.7.1 ignored the rest unless the start differed.
 It also compared on tmpfs, which has no disk but takes direct reads. That read each copy twice for nothing, and is now left out.
 
-**What is left.** A copy that is put over its closed original within the clock tick of the close. And a copy of a session that then crashed, put over its original by plain `cp`: it has that label, that tag and times like a session's own (`record/crashed-copy-whose-failed-sync-was-ignored-takes-commits`).
-To compare at every recovery would cure that, but each kill of the last process would then stop the database for as long as the disk needs to read the cache. Left to try: at a recovery, compare only the extents that `FIEMAP` calls unwritten.
+To notice a copy over its original, a closed file's label was given its time of change, and a file that can have no label was compared at every first open. Both were undone before a release, for what another such tester found:
 
-**Tests.** `UnstoredCopy`, `UnstoredOwnCopy`, `Unstored.ACrashedFileThatIsPutBackWithItsAttributesIsStored` and `Unstored.TheFarEndOfALargeCopyIsStored`. None runs without extended attributes.
+- The header and the label change apart. So 8 to 24% of opens beside a close, and 20 to 55% of those after a short-lived writer was killed, read the whole file.
+- A reader's close labelled whatever time it found, and so vouched for a copy that the disk lacked.
+- With no extended attributes and a call filter, every first open of 2 GB took 2.8 s.
+
+**What is left.** A copy over an existing database, if the label still fits, as after `cp` over its original, or if the failure spares the first 64 MiB (`record/copy-whose-failed-sync-was-ignored-takes-commits`).
+And a file system with no extended attributes (`record/unstored-copy-with-no-attributes-takes-commits`). Left to try: at every first open, compare only the extents that `FIEMAP` calls unwritten.
+
+**Tests.** `UnstoredCopy` and `Unstored.TheFarEndOfALargeCopyIsStored`. For the cost, `Unstored.AFileThatOnlySessionsHaveWrittenIsNotReadWhole` and the two that follow it.

@@ -1,54 +1,39 @@
 #include "files/fresh_copy.h"
 
-#include "platform/process.h"
-
 namespace wharf {
 namespace {
 
-constexpr int labelling_tries = 4;
+// A label's upper half shows whose it is. Its lower half tells whether it fits, and is the same in a label of 0.7.1.
+constexpr uint64_t birthmark_bits = ~uint64_t{0} << 32;
 
-uint64_t in_use_label(const platform::Provenance& file, HistoryTag tag) {
-  return checksum(bytes_of(tag), file.birthmark);
-}
+// Other openers wait meanwhile, and a kill can leave a file's own label with an earlier tag. So the rest of such a file is
+// compared only if this much differs.
+constexpr uint64_t sampled_bytes = 64 << 20;
 
-uint64_t closed_label(const platform::Provenance& file, HistoryTag tag) {
-  const platform::FileTime changed = file.changed / platform::millisecond;
-  return checksum(bytes_of(changed), in_use_label(file, tag));
-}
-
-// A session's writes move both times together. A copier that brings the label back sets one of them back too.
-bool is_labelled(const platform::File& main, const FileHeader& header) {
-  const platform::Provenance file = main.provenance();
-  if (!header.needs_log()) return main.label() == closed_label(file, header.in_use.tag);
-  return main.label() == in_use_label(file, header.in_use.tag) && file.modified == file.changed;
-}
-
-// A new label is itself a change, so it fits only if the change before it fell in the same millisecond.
-void label_as_closed(const platform::File& main, const FileHeader& header) {
-  for (int tries = 0; tries < labelling_tries && !is_labelled(main, header); ++tries)
-    main.set_label(closed_label(main.provenance(), header.in_use.tag));
+uint64_t label_for(const platform::File& main, HistoryTag tag) {
+  const uint64_t birthmark = main.provenance().birthmark;
+  return (birthmark & birthmark_bits) | (checksum(bytes_of(tag), birthmark) & ~birthmark_bits);
 }
 
 }  // namespace
 
-void settle_fresh_copy(const platform::File& main, const FileHeader& header) {
-  if (is_labelled(main, header) || main.file_system() == platform::FileSystemKind::memory) return;
-  bool has_written = false;
-  for (const platform::ByteRange range : main.cached_ranges())
-    has_written |= main.rewrite_what_the_disk_lacks(range);
-  if (has_written) store_whole_file(main);
-  header.needs_log() ? label_as_in_use(main, header.in_use.tag) : label_as_closed(main, header);
-}
-
-void label_as_in_use(const platform::File& main, HistoryTag tag) {
-  main.set_label(in_use_label(main.provenance(), tag));
-  main.touch(0);
-}
-
-void label_if_closed(const platform::File& main) {
+void settle_fresh_copy(const platform::File& main, HistoryTag tag) {
   if (!main.can_have_label()) return;
-  const std::optional<FileHeader> header = read_file_header(main);
-  if (header && !header->needs_log()) label_as_closed(main, *header);
+  const uint64_t wrong_bits = main.label() ^ label_for(main, tag);
+  if ((wrong_bits & ~birthmark_bits) == 0 || main.file_system() == platform::FileSystemKind::memory) return;
+  const bool is_own_label = (wrong_bits & birthmark_bits) == 0;
+  bool has_written =
+      is_own_label && main.rewrite_what_the_disk_lacks({0, std::min(main.status().size, sampled_bytes)});
+  if (has_written || !is_own_label) {
+    for (const platform::ByteRange range : main.cached_ranges())
+      has_written |= main.rewrite_what_the_disk_lacks(range);
+  }
+  if (has_written) store_whole_file(main);
+  label_as_stored(main, tag);
+}
+
+void label_as_stored(const platform::File& main, HistoryTag tag) {
+  main.set_label(label_for(main, tag));
 }
 
 }  // namespace wharf

@@ -4,9 +4,9 @@
 
 #include <filesystem>
 #include <fstream>
-#include <thread>
 
 #include "base/fail.h"
+#include "files/file_header.h"
 #include "operations/fixture.h"
 #include "platform/file.h"
 #include "platform/loop_disk.h"
@@ -55,18 +55,25 @@ class Unstored : public testing::Test {
 
   platform::File main_file() const { return platform::File::open(path_, platform::Access::read).value(); }
 
-  // Afterwards the file has the times that `copier` leaves.
-  void put_back_unstored(const LoopDisk& disk, const char* copier) const {
-    const std::string saved = dir_.file("saved");
-    std::this_thread::sleep_for(std::chrono::milliseconds(20));  // past a tick of any clock that dates files
-    ASSERT_EQ(
-        std::system(concat("cp -a ", path_, " ", saved, " && ", copier, " ", saved, " ", path_).c_str()), 0);
-    const auto modified = std::filesystem::last_write_time(path_);
-    unstore(disk, path_, read_file(path_).find(value));
-    std::filesystem::last_write_time(path_, modified);
-    EXPECT_NE(sync_file(path_), 0);
+  void make_large_database() const {
+    put_rows(Database::open(path_), "t", rows_);
+    std::filesystem::resize_file(path_, large);
   }
 
+  void expect_open_to_read_less_than(uint64_t limit) const {
+    const auto bytes_read = [] {
+      std::string name;
+      uint64_t bytes = 0;
+      std::ifstream("/proc/self/io") >> name >> bytes;
+      return bytes;
+    };
+    ASSERT_GE(read_file(path_).size(), large);
+    const uint64_t before = bytes_read();
+    const Database database = Database::open(path_);
+    EXPECT_LT(bytes_read() - before, limit);
+  }
+
+  static constexpr uint64_t sample = 64 << 20, large = 160 << 20;  // a comparison reads its bytes twice
   static constexpr const char* value = "<the row>";
   TempDir dir_;
   std::string path_ = dir_.file(), log_ = path_ + "-commits";
@@ -99,28 +106,6 @@ TEST_P(UnstoredCopy, IsStoredThoughAnotherProgramHeardOfTheFailure) {
 
 INSTANTIATE_TEST_SUITE_P(InPlace, UnstoredCopy, testing::Bool());
 
-// The parameter is how the file is put back over itself.
-class UnstoredOwnCopy : public Unstored, public testing::WithParamInterface<const char*> {};
-
-TEST_P(UnstoredOwnCopy, IsStoredThoughNoSessionCameBetween) {
-  expect_rows_kept_after([&](const LoopDisk& disk) {
-    put_rows(Database::open(path_), "t", rows_);
-    put_back_unstored(disk, GetParam());
-    crash_after(path_, {}, [](Database& database) { put_rows(database, "u", {{"later", "row"}}); });
-  });
-}
-
-INSTANTIATE_TEST_SUITE_P(Closed, UnstoredOwnCopy, testing::Values("cp", "cp -a"));
-
-TEST_F(Unstored, ACrashedFileThatIsPutBackWithItsAttributesIsStored) {
-  expect_rows_kept_after([&](const LoopDisk& disk) {
-    put_rows(Database::open(path_), "t", rows_);
-    crash_after(path_, {}, [](Database& database) { put_rows(database, "u", {{"earlier", "row"}}); });
-    put_back_unstored(disk, "cp -a");
-    crash_after(path_, {}, [](Database& database) { put_rows(database, "u", {{"later", "row"}}); });
-  });
-}
-
 TEST_F(Unstored, TheFarEndOfALargeCopyIsStored) {
   expect_rows_kept_after([&](const LoopDisk& disk) {
     constexpr uint64_t far = 100 << 20;
@@ -135,26 +120,32 @@ TEST_F(Unstored, TheFarEndOfALargeCopyIsStored) {
 
 TEST_F(Unstored, AFileThatOnlySessionsHaveWrittenIsNotReadWhole) {
   expect_rows_kept_after([&](const LoopDisk& /*disk*/) {
-    constexpr uint64_t size = 100 << 20;
-    const auto read_by_open = [&] {
-      const auto count = [] {
-        std::string name;
-        uint64_t bytes = 0;
-        std::ifstream("/proc/self/io") >> name >> bytes;
-        return bytes;
-      };
-      read_file(path_);
-      const uint64_t before = count();
-      const Database database = Database::open(path_);
-      return count() - before;
-    };
-    put_rows(Database::open(path_), "t", rows_);
-    std::filesystem::resize_file(path_, size);
+    make_large_database();
     put_rows(Database::open(path_), "u", rows_);
-    EXPECT_LT(read_by_open(), size);
+    expect_open_to_read_less_than(sample);
     crash_after(path_, {}, [&](Database& database) { put_rows(database, "v", rows_); });
-    EXPECT_LT(read_by_open(), size);
-    EXPECT_LT(read_by_open(), size);
+    expect_open_to_read_less_than(sample);
+    expect_open_to_read_less_than(sample);
+  });
+}
+
+TEST_F(Unstored, NorIsOneWhoseWriterDiedBeforeItSetTheLabel) {
+  expect_rows_kept_after([&](const LoopDisk& /*disk*/) {
+    make_large_database();
+    const uint64_t earlier = main_file().label();
+    crash_after(path_, {}, [&](Database& database) { put_rows(database, "u", rows_); });
+    main_file().set_label(earlier);
+    expect_open_to_read_less_than(large);
+  });
+}
+
+TEST_F(Unstored, NorIsOneWithAnEarlierReleasesLabel) {
+  expect_rows_kept_after([&](const LoopDisk& /*disk*/) {
+    make_large_database();
+    const platform::File main = main_file();
+    const HistoryTag tag = read_file_header(main).value().in_use.tag;
+    main.set_label(checksum(bytes_of(tag), main.provenance().birthmark));
+    expect_open_to_read_less_than(sample);
   });
 }
 
