@@ -65,6 +65,6 @@ The last two give old seeds other paths. The bugs that seeds had shown have ordi
 
 | script | its old case | verdict |
 |---|---|---|
-| `crashed-copy-whose-failed-sync-was-ignored-takes-commits` | `UnstoredOwnCopy.IsStoredThoughNoSessionCameBetween` has the closed file | As strict |
+| `copy-whose-failed-sync-was-ignored-takes-commits` | It has the closed file again. [Its fix was undone](bugs/page-cache-passes-for-the-disk.md#when-another-program-has-taken-the-error), and `UnstoredOwnCopy` and `Unstored.ACrashedFileThatIsPutBackWithItsAttributesIsStored` went with it | Changed after this check |
 | `cut-off-lagging-primary-confirms` | `ReturningPrimary.ConfirmsNothingIfAStandbyWasPromoted…` has the primary that returns | As strict |
 | `copy-made-out-of-order-passes`, which 0.7.1 lacks | `Overwriting.SoDoesOneThatReadTheHeaderLast` has the copy that is otherwise in order | As strict |
