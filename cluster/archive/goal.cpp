@@ -16,22 +16,24 @@ void add(Candidates& candidates, const Moment& commit) {
   candidates.try_emplace(id_of(commit), Landmark{commit.point(), commit.time});
 }
 
-// A commit that was dated far too early seems to stay the last until the clock is put right. That shows in an earlier
-// commit whose time lies in between.
-std::optional<Moment> earlier_commit_dated_in(Catalog& catalog, CommitId commit, Range times) {
-  std::optional<Moment> found;
-  if (times.low >= times.high) return found;
-  const auto consider = [&](const Moment& each) {
-    if (each.number < commit.number && times.has(each.time)) found = each;
+// The parent of a commit that was dated far too late seems to stay the last until then. That shows in a later commit or
+// reach whose time lies in between.
+bool is_followed_in(Catalog& catalog, CommitId commit, Range times) {
+  const auto follows = [&](const Moment& later, RecordTime time) {
+    return later.number >= commit.number && times.has(time) &&
+           catalog.is_on(catalog.path_to(id_of(later)), commit);
   };
-  for (const Path::Step& step : catalog.path_to(commit).steps) {
-    if (step.object->name.times.high <= times.low) continue;
-    if (const LogIndex* index = catalog.index_of(*step.object)) {
-      consider(index->header.parent);
-      std::ranges::for_each(index->commits, consider);
-    }
+  for (LogObject& log : catalog.logs()) {
+    if (log.name.last.number <= commit.number || log.name.times.low > times.high) continue;
+    const LogIndex* index = catalog.index_of(log);
+    if (index == nullptr) continue;
+    const auto later = std::ranges::find_if(index->commits, [&](const Moment& each) {
+      return each.number > commit.number && times.has(each.time);
+    });
+    if (later != index->commits.end() && follows(*later, later->time)) return true;
   }
-  return found;
+  return std::ranges::any_of(
+      catalog.heads(), [&](const auto& each) { return follows(each.second.last, each.second.reach.time); });
 }
 
 // The commits that were the last at a time or a position. There are several if a clock was set back, or if two copies of
@@ -47,6 +49,7 @@ Candidates last_commits_at(Catalog& catalog, bool by_time, uint64_t value) {
     until = std::max(until, next_key);
   };
   std::vector<uint64_t> unread_tags;
+  std::vector<Moment> far_children;
   for (LogObject& log : catalog.logs()) {
     if (!covers(log.name)) continue;
     const LogIndex* index = catalog.index_of(log);
@@ -55,7 +58,11 @@ Candidates last_commits_at(Catalog& catalog, bool by_time, uint64_t value) {
       continue;
     }
     const Moment* commit = &index->header.parent;
-    for (const Moment& next : index->commits) consider(*std::exchange(commit, &next), key_of(next));
+    for (const Moment& next : index->commits) {
+      if (by_time && Range{commit->time, next.time}.has(value) && next.time > commit->time + clock_error_max)
+        far_children.push_back(next);
+      consider(*std::exchange(commit, &next), key_of(next));
+    }
     consider(*commit, key_of(index->header.reach));
   }
   for (const Base& base : catalog.bases()) {
@@ -82,6 +89,10 @@ Candidates last_commits_at(Catalog& catalog, bool by_time, uint64_t value) {
     if (const auto earlier =
             earlier_commit_dated_in(catalog, commit, {landmark.time + clock_error_max, until}))
       add(found, *earlier);
+    for (const Moment& child : far_children) {
+      if (is_followed_in(catalog, id_of(child), {landmark.time, child.time - clock_error_max}))
+        add(found, child);
+    }
   }
   return found;
 }
@@ -196,6 +207,22 @@ bool may_be_a_time(std::string_view digits) {
 }
 
 }  // namespace
+
+std::optional<Moment> earlier_commit_dated_in(Catalog& catalog, CommitId commit, Range times) {
+  std::optional<Moment> found;
+  if (times.low >= times.high) return found;
+  const auto consider = [&](const Moment& each) {
+    if (each.number < commit.number && times.has(each.time)) found = each;
+  };
+  for (const Path::Step& step : catalog.path_to(commit).steps) {
+    if (step.object->name.times.high <= times.low) continue;
+    if (const LogIndex* index = catalog.index_of(*step.object)) {
+      consider(index->header.parent);
+      std::ranges::for_each(index->commits, consider);
+    }
+  }
+  return found;
+}
 
 Goal parse_goal(const std::string& text) {
   const auto number_after = [&](std::string_view prefix) {

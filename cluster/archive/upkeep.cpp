@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "archive/goal.h"
 #include "archive/histories.h"
 #include "archive/pipeline.h"
 #include "ops/meter.h"
@@ -147,10 +148,18 @@ class Pruner {
            std::ranges::any_of(path.bases, [&](const Base* base) { return is_recent(base->name); });
   }
 
+  // Without the commits that show this, it would answer for their times.
+  bool is_dated_too_early(const Moment& commit) {
+    return commit.time != 0 &&
+           earlier_commit_dated_in(catalog_, id_of(commit), {commit.time + clock_error_max, since_})
+               .has_value();
+  }
+
   void keep_way_to(CommitId last) {
     const Path path = catalog_.path_to(last);
-    const auto later = std::ranges::upper_bound(path.bases, last_commit_before_period(path), {},
-                                                [](const Base* each) { return each->name.commit.number; });
+    auto later = std::ranges::upper_bound(path.bases, last_commit_before_period(path), {},
+                                          [](const Base* each) { return each->name.commit.number; });
+    while (later != path.bases.begin() && is_dated_too_early(later[-1]->name.moment())) --later;
     // With no sound base before the period all stays, since one may be under way, or may only have been misread.
     const bool has_footing = later != path.bases.begin();
     const CommitNumber first = has_footing ? footings_.emplace_back(later[-1])->name.commit.number : 0;

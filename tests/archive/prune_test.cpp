@@ -184,5 +184,31 @@ TEST_F(ClockThatIsBehind, LetsNoCommitAnswerAloneForTheTimesThatItSkipsWhenPutRi
   EXPECT_EQ(find_goal(catalog, {Goal::Kind::time, true_time_ + 40}).commit.number, last_.number - 1);
 }
 
+TEST_F(ClockThatIsBehind, StillShowsAfterAPruning) {
+  commit_at(true_time_ + 2 * day);
+  prune(*store_, true_time_ + day, false);
+  Catalog catalog(*store_);
+  EXPECT_THROW(find_goal(catalog, {Goal::Kind::time, true_time_ + 5}), Error);
+}
+
+TEST_F(ClockThatIsBehind, LetsNoParentAnswerAloneIfItsChildMayBeDatedFarTooLate) {
+  const RecordTime start = wrong_time_ + 100 * day;
+  const auto find = [&](RecordTime time) {
+    Catalog catalog(*store_);
+    return find_goal(catalog, {Goal::Kind::time, time}).commit.number;
+  };
+  for (const RecordTime time : {start - 10, start, start + 30 * day}) commit_at(time);
+  EXPECT_EQ(find(start + 5), last_.number - 1);
+
+  const Head head = read_head(*store_).value();
+  put_object(*store_, head_name, bytes_of(Head{serial_, head.writer, last_, {start + 10}}));
+  EXPECT_THROW(find(start + 5), Error);
+  put_object(*store_, head_name, bytes_of(head));
+
+  for (const RecordTime time : {start + 30 * day + 1, start + 10}) commit_at(time);
+  EXPECT_THROW(find(start + 5), Error);
+  EXPECT_EQ(find(start - 5), last_.number - 4);
+}
+
 }  // namespace
 }  // namespace wharf::archive::test
