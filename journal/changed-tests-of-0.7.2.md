@@ -1,6 +1,6 @@
 # The tests that 0.7.2 changed
 
-The checker and the authors are models, and the checker wrote none of these changes. It read the diff from 77cc94c6 to 9b02a07c, and ran no test.
+The checker and the authors are models, and the checker wrote none of these changes. It read the diff from 77cc94c6 to f7dda169, and ran no test.
 It found none weaker. No limit or timeout was raised, and no existing check of the simulator got an excuse.
 
 ## Tests that demanded a bug's behaviour
@@ -33,6 +33,9 @@ A [local snapshot now waits after a crash](bugs/local-snapshot-went-back.md), an
 | The demo's `log_resets` | It adds up the rises | As strict. The figure is the same while the count only rises |
 | `ClusterArchive.TakesTheLatestCommit…`, which 0.7.1 lacks | A handle stays open on the old primary | As strict. Its assertions are the same |
 | `Archive.LetsItsLastCommitAnswerFromTheTimeThatTheClockFellTo`, which 0.7.1 lacks | It went with a fix that was undone | The bug is a known issue, with two scripts |
+| `UnstoredOwnCopy` and `Unstored.ACrashedFileThatIsPutBack…`, which 0.7.1 lacks | They went with [a fix that was undone](bugs/page-cache-passes-for-the-disk.md#when-another-program-has-taken-the-error) | That loss is a known issue again. Its script has the closed file, and not the crashed one |
+| `test_a_feed_leaves_the_loop_free…`, which 0.7.1 lacks | Likewise | The bug is a known issue. Its script shows Node, and not asyncio |
+| `Unstored.AFileThatOnlySessionsHaveWritten…`, which 0.7.1 lacks | An open may read 64 MiB of 160, and not 100 of 100 | Stricter |
 
 ## The simulator
 
@@ -65,6 +68,6 @@ The last two give old seeds other paths. The bugs that seeds had shown have ordi
 
 | script | its old case | verdict |
 |---|---|---|
-| `copy-whose-failed-sync-was-ignored-takes-commits` | It has the closed file again. [Its fix was undone](bugs/page-cache-passes-for-the-disk.md#when-another-program-has-taken-the-error), and `UnstoredOwnCopy` and `Unstored.ACrashedFileThatIsPutBackWithItsAttributesIsStored` went with it | Changed after this check |
+| `copy-whose-failed-sync-was-ignored-takes-commits` | It has the same case as in 0.7.1. It now repeats the unmount, drops the cache afterwards, and has a variant with no extended attributes | Stricter |
 | `cut-off-lagging-primary-confirms` | `ReturningPrimary.ConfirmsNothingIfAStandbyWasPromoted…` has the primary that returns | As strict |
 | `copy-made-out-of-order-passes`, which 0.7.1 lacks | `Overwriting.SoDoesOneThatReadTheHeaderLast` has the copy that is otherwise in order | As strict |
