@@ -75,11 +75,14 @@ Pager::CloseFailure settle(Pager& pager, std::optional<Ticket> deferred) {
   }
 }
 
-// If an ancestor's session ended with deferred commits, a later ticket of the handle would vouch for them.
-void inherit_loss(Pager& pager, Pager& ancestor) {
-  if (pager.log().is_followed() || pager.log().region().is_of_session(ancestor.incarnation())) return;
+// If an ancestor's session ended with deferred commits, a later ticket of the handle would vouch for them. Returns whether
+// it did. A forgotten ticket counts too, since a history that has forgotten any epoch cannot tell it from a lost one.
+bool inherit_loss(Pager& pager, Pager& ancestor) {
+  if (pager.log().is_followed() || pager.log().region().is_of_session(ancestor.incarnation())) return false;
   const Ticket last = ancestor.outcomes().last_ticket();
-  if (caught([&] { pager.find(last); }, Errc::outcome_unknown)) pager.outcomes().deferrals().add_lost(last);
+  if (!caught([&] { pager.find(last); }, Errc::outcome_unknown)) return false;
+  pager.outcomes().deferrals().add_lost(last);
+  return true;
 }
 
 void report(const std::string& path, const Pager::CloseFailure& failure) {
@@ -127,6 +130,14 @@ struct Database::State::Attached {
   int process = platform::process_id();
   uint32_t process_namespace = platform::process_namespace();
   const Attached* forked_from = nullptr;
+  std::vector<const txn::Engine*> losers;  // the ancestors whose loss it inherited
+
+  // Whether it, or one that it was forked from, has asked about the ticket that that ancestor lost.
+  bool was_told_about(const txn::Engine* ancestor) const {
+    if (std::ranges::count(losers, ancestor) != 0)
+      return !engine->pager().outcomes().deferrals().has_untold_loss();
+    return forked_from != nullptr && forked_from->was_told_about(ancestor);
+  }
 
   // Only a hint. With no "/proc", a new namespace shows only in its first process, which sees no parent.
   bool has_ended() const {
@@ -224,8 +235,10 @@ const EnginePtr& Database::State::engine() {
   if (!current->engine->inherited()) return current->shares.own();
   auto fresh = std::make_unique<Attached>(open_in_child(home_, reopen_options_, current->process));
   fresh->forked_from = current;
-  for (txn::Engine* left : Attached::with_unconfirmed_commits(current))
-    inherit_loss(fresh->engine->pager(), left->pager());
+  for (txn::Engine* left : Attached::with_unconfirmed_commits(current)) {
+    if (!current->was_told_about(left) && inherit_loss(fresh->engine->pager(), left->pager()))
+      fresh->losers.push_back(left);
+  }
   return (attached_.compare_exchange(current, fresh.get()) ? fresh.release() : attached_.load())
       ->shares.own();
 }

@@ -296,12 +296,14 @@ class DaemonsLostCommit : public DaemonsClose {
           instrumented::on_step([parent = getpid()](std::string_view step) {
             if (step == "flush.before_write" && getpid() == parent) sleep_forever();
           });
-          std::ignore = database.update_deferred(
+          lost_ = database.update_deferred(
               [&](Transaction& transaction) { transaction.put(table, "lost", "row"); });
           before_fork();
         });
     expect_main_file_is_whole();
   }
+
+  Ticket lost_;
 };
 
 TEST_F(DaemonsLostCommit, IsReportedByItsClose) {
@@ -357,6 +359,22 @@ TEST_F(DaemonsLostCommit, IsNotHiddenByALaterTicket) {
     database.update(put);
     EXPECT_THAT([&] { std::ignore = database.update_deferred(put); },
                 FailsWith(Errc::outcome_unknown, "earlier deferred commits"));
+  });
+}
+
+TEST_F(DaemonsLostCommit, StopsItsWorkersOnlyUntilItHasAsked) {
+  expect_report_after([&](Database& database) {
+    const Table table = database.table("t");
+    const auto work = [&] {
+      database.wait(database.update_deferred([&](Transaction& change) { change.erase(table, "later"); }));
+    };
+    EXPECT_TRUE(Child([&] { EXPECT_THAT(work, FailsWith(Errc::outcome_unknown)); }).succeeds());
+    EXPECT_THAT([&] { database.wait(lost_); }, FailsWith(Errc::outcome_unknown));
+    EXPECT_TRUE(Child(work).succeeds());
+    EXPECT_TRUE(Child([&] {
+                  work();
+                  EXPECT_TRUE(Child(work).succeeds());
+                }).succeeds());
   });
 }
 
