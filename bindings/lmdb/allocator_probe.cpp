@@ -49,6 +49,7 @@ int allocate(void* /*argument*/) {
 __attribute__((no_sanitize("thread"))) bool allocates_in_time() {
   const pid_t id = __clone(allocate, probers_stack.end(), thread_flags, nullptr, &prober,
                            __builtin_thread_pointer(), &prober);
+  if (id < 0) return false;
   constexpr timespec part{.tv_nsec = 10'000'000};
   // Once the word has changed, the call returns at once.
   for (int parts = 0; parts < 100; ++parts) syscall(SYS_futex, &prober, FUTEX_WAIT, id, &part);

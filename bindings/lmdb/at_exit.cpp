@@ -55,8 +55,9 @@ void close_environments(int /*status*/, void* /*argument*/) {
   if (call_depth != 0 || getpid() != owning_process) return;
   if (const std::lock_guard lock(tracked().mutex); tracked().environments.empty()) return;
   if (!can_allocate()) {
-    std::fputs("wharf: exit was called inside malloc, so commits stay in the log until the next open\n",
-               stderr);
+    std::fputs(
+        "wharf: exit may have been called inside malloc, so commits stay in the log until the next open\n",
+        stderr);
     return;
   }
   ++call_depth;  // so that this thread is never stopped

@@ -8,7 +8,7 @@ namespace wharf::sqlite {
 class SuperJournal {
  public:
   void note(const char* path) { path_ = path; }
-  // Call it outside a commit. The file stays while it lists a journal on disk, which would pass for committed without it.
+  // Call it outside a commit. The file stays while it lists a hot journal, which would pass for committed without it.
   void remove_if_unneeded();
 
  private:

@@ -36,4 +36,7 @@ The program that allocates in a loop ended rightly, with its output flushed, in 
 
 **Cost.** The probe calls `clone`, which a list that was traced from a run with only `clone3` lacks. The engine's threads cannot serve in its place: they have other arenas, and cannot flush a stream that the exiting thread has locked.
 
+**At the limit of threads,** another tester found that the hang was back: a failed `clone` passed for a probe that had ended. It now counts as one that is stuck.
+So such a program leaves its log for the next open, even if it was not inside `malloc`. Test: `DropInExit.ThatMayBeInsideMallocAndCanStartNoThreadLeavesTheLog`, which fails without it.
+
 **Still open:** a thread that holds another arena's lock, which the script now shows; a handler with `SA_NODEFER`; and a program that never had a thread, where `malloc` takes no lock.

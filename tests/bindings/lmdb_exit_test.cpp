@@ -136,19 +136,34 @@ TEST_F(DropInExit, FromASignalHandlerInsideForkEndsTheProgram) {
 }
 #endif
 
+void seem_to_be_in_a_handler() {
+  signal(SIGTERM, [](int /*signal*/) {});
+  sigset_t blocked{};
+  sigaddset(&blocked, SIGTERM);
+  pthread_sigmask(SIG_BLOCK, &blocked, nullptr);
+}
+
 TEST_F(DropInExit, WithASignalBlockedNeedsNoTimer) {
   EXPECT_TRUE(Child([&] {
                 ASSERT_TRUE(filter_calls({SYS_timer_create, SYS_setitimer}, SECCOMP_RET_KILL_PROCESS));
-                signal(SIGTERM, [](int /*signal*/) {});
-                sigset_t blocked{};
-                sigaddset(&blocked, SIGTERM);
-                pthread_sigmask(SIG_BLOCK, &blocked, nullptr);
+                seem_to_be_in_a_handler();
                 ASSERT_EQ(open(folder.path()), 0);
                 store("key", "value");
                 std::exit(0);
               }).succeeds());
   EXPECT_FALSE(has_log());
 }
+
+#ifndef __SANITIZE_ADDRESS__  // whose search for leaks calls clone
+TEST_F(DropInExit, ThatMayBeInsideMallocAndCanStartNoThreadLeavesTheLog) {
+  run_program([] {
+    seem_to_be_in_a_handler();
+    ASSERT_TRUE(filter_calls({SYS_clone, SYS_clone3}, SECCOMP_RET_ERRNO | EAGAIN));
+  });
+  EXPECT_TRUE(has_log());
+  EXPECT_EQ(stored("key"), "value");
+}
+#endif
 
 TEST_F(DropInExit, OfAForkedChildLeavesItsParentsEnvironmentOpen) {
   ASSERT_EQ(open(folder.path()), 0);

@@ -174,11 +174,13 @@ TEST_F(Faults, AFailedCommitBesideAPlainFileIsNotSeenDuringAQuery) {
 }
 
 TEST_F(Faults, AFailedCommitOverTwoFilesLeavesNoSuperJournal) {
-  for (const std::string vfs : {"wharf", "unix"}) {
+  for (const std::string kind : {"wharf", "delete", "truncate", "persist"}) {
     Child child([&] {
       signal(SIGXFSZ, SIG_IGN);
       SqlConnection sql = connect();
-      sql.run("attach 'file:" + dir_.file(vfs) + "?vfs=" + vfs + "' as second");
+      sql.run("attach 'file:" + dir_.file(kind) + "?vfs=" + (kind == "wharf" ? kind : "unix") +
+              "' as second");
+      if (kind != "wharf") sql.run("pragma second.journal_mode = " + kind);
       sql.run("pragma second.page_size = 512; create table second.u(n); update t set n = 1");
       {
         const FailingWrites failing;
@@ -188,9 +190,9 @@ TEST_F(Faults, AFailedCommitOverTwoFilesLeavesNoSuperJournal) {
       }
       EXPECT_EQ(sql.number("select count(*) from u"), 0);
     });
-    EXPECT_TRUE(child.succeeds()) << vfs;
+    EXPECT_TRUE(child.succeeds()) << kind;
     for (const auto& entry : std::filesystem::directory_iterator(dir_.file(".")))
-      EXPECT_THAT(entry.path().filename().string(), testing::Not(testing::HasSubstr("-mj"))) << vfs;
+      EXPECT_THAT(entry.path().filename().string(), testing::Not(testing::HasSubstr("-mj"))) << kind;
   }
 }
 
