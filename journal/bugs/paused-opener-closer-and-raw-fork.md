@@ -50,6 +50,8 @@ It was built again for 0.7.1, and run once on an overloaded machine. Beside 2,00
 `RawForkInACrowd.*` hold the call of `madvise` and fork just then. Both fail without the fix, and the 100 rounds of the script that showed it pass.
 
 **Cost.** A crowd of programs that have threads when they open pays what is measured above. For 1,000 processes with one thread each, in one run on a loaded machine, starting took 1.8 s in place of 1.5, and 200 newcomers 195 ms in place of 122.
+Node has threads before any script runs, so its programs never borrow. A tester, which is a model, counted 925 locks for 150 Node processes, against 213 on 0.7.1.
+Beside 800 Python processes that each had a thread, 200 more opened in 1.37 s in place of 0.30, in one run each.
 
 **Tests.** `RawFork.*`. Two older tests used such a child to stand for a dying process's locks, and now keep those in the descriptor to do so.
 

@@ -307,27 +307,12 @@ void Packer::move_down() {
   }
 }
 
-bool Packer::loses_what_it_frees(Piece& piece) {
-  const Extent trial = spare_on_trial(region_, tools_.files);
-  if (trial.count == 0 || trial.first < piece.root().end || piece.punch(trial) != Piece::Punch::done)
-    return false;
-  region_->checkpoint.room.spare_is_lent.set(1);
-  reached("room.lent_on_trial");
-  piece.sync();
-  const auto take_one = [&] {
-    tools_.writer.allocate(grid().offset_of_block(trial.first), grid().page_bytes);
-  };
-  // Another handle may have given them to the log meanwhile.
-  return caught(take_one, Errc::no_space) && spare_on_trial(region_, tools_.files).count != 0;
-}
-
 bool Packer::lend_spare() {
   if (!has_spare(region_, tools_.files)) return false;
   narrow_window(log_);  // or the log would take more than it needs
   const uint64_t had = tools_.writer.status().allocated;
   bool is_lent = false;
   const auto give_up_spare = [&](Piece& piece) {
-    if (loses_what_it_frees(piece)) return true;
     complete_spare(region_, tools_.files);
     const uint32_t length = file_blocks();
     const auto kept =

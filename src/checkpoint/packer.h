@@ -62,7 +62,6 @@ class Packer {
   bool change_groups(Change change, std::span<const uint32_t> groups);
   size_t change_some(Change change, std::span<const uint32_t> groups, Piece& piece, bool tight,
                      std::span<const uint64_t> blanks = {});
-  bool loses_what_it_frees(Piece& piece);
   uint32_t file_blocks() const;
   uint32_t piece_blocks() const;
 

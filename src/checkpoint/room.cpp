@@ -353,17 +353,6 @@ void complete_spare(const Region& region, const FileSet& files) {
   region->checkpoint.room.reserve_lent.set(wanted - std::min(wanted, bytes / region.page_bytes()));
 }
 
-Extent spare_on_trial(const Region& region, const FileSet& files) {
-  const Grid grid = grid_of(region);
-  const uint64_t first = blocks_needed(region, Reserve::whole);
-  const uint64_t half = spare_bytes(region) / 2;
-  const bool is_in_doubt = platform::own_user() != 0 &&
-                           files.main().status().allocated >= grid.offset_of_block(first) + half / 2 &&
-                           files.side().log().status().allocated < half / 2;
-  if (!is_in_doubt && !sometimes("room.lends_on_trial")) return {};
-  return {static_cast<uint32_t>(first), static_cast<uint32_t>(half / grid.page_bytes)};
-}
-
 // A commit may have gone by the words as they were. After the fence it is either in the page count, or starts
 // again.
 void lower_room(const Region& region, const Root& root, const std::function<PageId()>& page_count) {

@@ -73,10 +73,6 @@ void restore_spare(const Region& region, const FileSet& files);
 bool has_spare(const Region& region, const FileSet& files);  // perhaps
 // For one who is about to lend the spare. If the reserve has moved up into it, the end of the reserve counts as spare.
 void complete_spare(const Region& region, const FileSet& files);
-// For the same caller, before that. Freed blocks first repay what root has used of its own reserve, or what is over a quota, and
-// are then lost for good. So any other user lends these first, and the rest only if it can have one of them again. They are the
-// same each time, so that root still finds the rest. None if there is no rest worth keeping, or if the log has found room.
-Extent spare_on_trial(const Region& region, const FileSet& files);
 
 // How many pages the database could have here, if the log gave back all that it can do without. It errs low. While there is no
 // room it stays within the answer `before`, so that what erases have taken past that does not raise it.

@@ -57,10 +57,6 @@ class FullDisk : public testing::Test {
                 }).succeeds());
   }
 
-  static void as_owner(const std::function<void()>& body) {
-    EXPECT_TRUE(Child([&] { become_user(owner), body(); }).succeeds());
-  }
-
   static void erase(uint64_t row) {
     Database::open("db").update([&](Transaction& txn) { txn.erase(txn.create_table("t"), key_of(row)); });
   }
@@ -77,23 +73,6 @@ TEST_F(FullDisk, TakesErasesFromAnOwnerWhoIsNotRoot) {
         for (uint64_t row = 0; row < 5; ++row) fill("filler"), erase(row);
       });
     }
-  }
-}
-
-TEST_F(FullDisk, TakesRootsEraseAfterTheOwnersHaveOnlyRepaidRootsReserve) {
-  for (const uint64_t rows : {10, 20'000}) {
-    on_disk(LoopDisk::Type::ext4, [&] {
-      as_owner([&] {
-        put_rows(Database::open("db"), "t", numbered_rows(rows, 100));
-        fill("filler");
-      });
-      for (int tries = 0; tries < 5; ++tries) {
-        fill("syslog");
-        as_owner([] { EXPECT_THAT([] { erase(0); }, FailsWith(Errc::no_space)); });
-      }
-      fill("syslog");
-      erase(0);
-    });
   }
 }
 
