@@ -40,8 +40,9 @@ void open(MDB_env& env, const char* path, unsigned flags, mode_t mode) {
   Database database = env.files.emplace(path, flags, mode).open_database();
   // Only if need be, since opening must not wait for a writer.
   if ((flags & MDB_RDONLY) == 0 && !is_prepared(snapshot_for_open(database))) {
+    env.awaits_preparing = database.role().role == Role::standby;  // where a held primary would wait
     try {
-      env.is_unused = prepare(database.begin_exclusive(), env.map_bytes);
+      if (!env.awaits_preparing) env.is_unused = prepare(database.begin_exclusive(), env.map_bytes);
     } catch (const Error& error) {
       if (error.code() != Errc::not_primary) throw;
       env.awaits_preparing = true;

@@ -4,6 +4,7 @@
 
 #include "files/quorum_file.h"
 #include "host/glance.h"
+#include "host/roll_call.h"
 #include "host/service.h"
 #include "host/succession.h"
 
@@ -185,7 +186,7 @@ std::string promote(const Target& target) {
       throw Refused(
           "this host's relay was given etcd, so it must not confirm commits alone; start that relay first");
     std::string text = promote_host(home, engine);
-    home.remove(standbys_file_name);  // since its session may end with this command
+    waive_roll_call(home);  // since its session may end with this command
     return text;
   });
 }

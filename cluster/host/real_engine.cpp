@@ -199,6 +199,12 @@ void RealEngine::suspend() {
   confirm_all();
 }
 
+// One that stops its writers, and leads on, is in the same doubt as before.
+bool RealEngine::may_be_replaced() const {
+  if (!replica_) return false;
+  return replica_->may_be_replaced() || (is_draining_ && !has_quorum() && !replica_->has_released_reads());
+}
+
 // Where standbys may lag, they are sent only what is confirmed.
 void RealEngine::confirm_all() {
   if (has_history() && !has_quorum() && !replica_->confirms_alone())

@@ -82,7 +82,7 @@ class RealEngine final : public Engine {
   bool allows_writes() const override { return is_draining_ || (replica_ && replica_->confirms_alone()); }
   void hold_writes() override { replica_.value().hold_writes(); }
   bool takes_writes() const override { return replica_ && replica_->takes_writes(); }
-  bool may_be_replaced() const override { return replica_ && replica_->may_be_replaced(); }
+  bool may_be_replaced() const override;
   void end_spare() override { end_spare_(); }
   std::optional<CopyPart> read_copy(const Name& standby, const CopyWish& wish, size_t bytes_max) override;
   std::optional<CopyPart> read_copy_ahead(const Name& standby) override;

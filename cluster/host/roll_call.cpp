@@ -1,13 +1,29 @@
 #include "host/roll_call.h"
 
+#include "files/quorum_file.h"
 #include "host/succession.h"
 
 namespace wharf::cluster {
 namespace {
 
 constexpr Time ask_gap = std::chrono::milliseconds(250);
+constexpr const char* waiver_file_name = "skips-roll-call";
 
 }  // namespace
+
+void require_roll_call(const Home& home) {
+  if (home.standbys().empty() || home.read(waiver_file_name)) return;
+  caught([&] { home.replace(standbys_file_name, ""); }, Errc::no_space);
+}
+
+void waive_roll_call(const Home& home) {
+  home.remove(standbys_file_name);
+  caught([&] { home.replace(waiver_file_name, ""); }, Errc::no_space);
+}
+
+void end_roll_call_waiver(const Home& home) {
+  if (home.remove(waiver_file_name)) require_roll_call(home);
+}
 
 // A standby counts if it follows this host, or has yet to reach its epoch. One that has parted within that epoch shows that this
 // host's files were put back.

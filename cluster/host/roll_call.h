@@ -10,6 +10,12 @@
 
 namespace wharf::cluster {
 
+// For a relay, before it opens the database. Earlier releases remembered standbys, but left no note that holds a session.
+void require_roll_call(const Home& home);
+// No session is held between these two calls: from a promotion with no relay, until a relay has the database open.
+void waive_roll_call(const Home& home);
+void end_roll_call_waiver(const Home& home);
+
 class RollCall {
  public:
   RollCall(const Home& home, RealEngine& engine, RelayOptions options)

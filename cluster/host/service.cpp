@@ -54,7 +54,10 @@ std::optional<Home> try_lock_home(const ServiceOptions& options) {
 Home locked_home(const ServiceOptions& options) {
   const Time deadline = steady_now() + command_patience;
   for (bool is_first = true;; is_first = false) {
-    if (std::optional<Home> home = try_lock_home(options)) return std::move(*home);
+    if (std::optional<Home> home = try_lock_home(options)) {
+      require_roll_call(*home);
+      return std::move(*home);
+    }
     if (ask_relay(Home(options.database), order::status, Time()).has_relay || steady_now() > deadline ||
         options.engine.handle.interrupted())
       fail(Errc::busy, options.database.string(), "already has a relay, or a command is at work on it");
@@ -118,11 +121,13 @@ Service::Service(ServiceOptions options)
       note_founder(home_, epoch);  // `init` was cut short
     take_up_etcd(etcd.endpoints, engine_.database_id());
   } else {
+    if (engine_.takes_writes()) engine_.keep_place();
     founding_.emplace(home_, engine_, options_for_database(options_.relay, {}), options_.duty);
     relay_.step();  // so that its first greeting has its role
   }
   // Or else the first open after a first standby has come would hold the session.
   if (!engine_.has_quorum() && engine_.takes_writes()) engine_.keep_place();
+  put_up_with([&] { end_roll_call_waiver(home_); });
   if (engine_.has_quorum()) relay_.await_etcd();  // of which a member tells it, if its home was lost
   engine_.start_ringing([this] { relay_.ring(); }, [this](const std::string& line) { relay_.log(line); });
 }

@@ -21,7 +21,13 @@ std::vector<uint64_t> noted_epochs(const Home& home) {
 }  // namespace
 
 std::string promote_host(const Home& home, RealEngine& engine) {
-  note_epoch(home, engine.last().epoch);
+  const auto note = [&] { note_epoch(home, engine.last().epoch); };
+  // A held primary can free no space until it is promoted. Without the note it only yields more readily.
+  if (engine.allows_writes()) {
+    caught(note, Errc::no_space);
+  } else {
+    note();
+  }
   return engine.promote();
 }
 

@@ -14,3 +14,24 @@ The database's files and the shared memory keep their layouts.
 
 **What stays.** A primary that is cut off or paused, and keeps its session, confirms while another is promoted: [no host can know](what-no-host-can-know.md). Onlookers, and programs and relays of earlier releases, do not wait.
 Nor does a host that has lost its relay's directory, and none waits for a host that has never been its standby.
+
+These have scripts in `tests/known_issues/standbys`. No cure was tried for them:
+
+- `promoted-standby-is-never-held`: a promoted standby does not remember its former primary. If it did, every restart after a failover would wait for the lost host.
+- `primary-is-not-held-before-its-next-relay`: after an upgrade, or a promotion with no relay, there is no note until a relay starts.
+- `sticky-folder-skips-the-hold`: a relay's directory of a third user's cannot be told from one that a stranger made to shut users out.
+
+## Gaps in the first fix
+
+A tester, which is a model, found these. Each test failed without its cure.
+
+| How it showed | Cause | Cure | Test |
+|---|---|---|---|
+| On a full disk, a held primary could not be promoted | The promotion first notes the last epoch | A primary does without that note | `FullDisks.APrimaryIsPromotedAgain*` |
+| The drop-in's open hung in spite of local reads | It began a transaction to prepare tables | It puts that off, as on a standby | `python.standby` |
+| A primary from 0.7.1 was not held | That release wrote no `has-standbys` | The relay writes it before it opens, so its first start holds running programs too | `ReturningPrimary.WaitsForStandbys*` |
+| A promotion with no relay ended all later holds | Only a standby's link put the note back | The next relay does | `ReturningPrimary.APromotionWithNoRelay*` |
+| In a sticky folder, other users were not held | Each trusted only a directory of its own | They trust root's, and that of the database's or the folder's owner | `ReturningPrimary.HoldsOtherUsers*` |
+| `--etcd` lifted the hold | The host stopped confirming alone, and so released reads | It stays in doubt until the roll call or the quorum | `Founding.AReplacedPrimaryAnswersNothing*` |
+
+`Founding.APrimaryThatWaitsSends*` expected such a read, in a new session with one standby unheard. It now keeps its handle open.

@@ -89,7 +89,10 @@ void remove_marks(const Path& main, const File* file, const char* kind) {
 
 bool has_relays_note(const Path& main, const char* name) {
   const Path directory = relay_directory_of(main);
-  return platform::size_of(concat(directory, "/", name)) && !platform::may_be_a_strangers(directory);
+  if (!platform::size_of(concat(directory, "/", name))) return false;
+  const std::optional<uint32_t> owner = platform::owner_at(directory);
+  return !platform::may_be_a_strangers(directory) || owner == 0U || owner == platform::owner_at(main) ||
+         owner == platform::owner_at(main.with_name("."));
 }
 
 bool is_claimed_by_relay(const Path& main) {

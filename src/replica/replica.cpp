@@ -362,6 +362,10 @@ uint64_t Replica::read_ticket() const {
   return parts_->node.read_ticket.load();
 }
 
+bool Replica::has_released_reads() const {
+  return parts_->node.released_ticket.load() != 0;
+}
+
 void Replica::release_reads(uint64_t ticket) {
   if (parts_->node.released_ticket.raise(ticket)) Bell(parts_->node.readers_bell).ring();
 }

@@ -127,6 +127,7 @@ class Replica {
 
   // A reader that wants the latest state takes the next ticket, from 1. This is the last one taken.
   uint64_t read_ticket() const;
+  bool has_released_reads() const;      // in this session
   void release_reads(uint64_t ticket);  // a lower one than before changes nothing
 
   // For Database::role and the stats. Call it whenever the primary is heard from.

@@ -98,6 +98,17 @@ class StandbyTest(DatabaseTest):
         with unittest.mock.patch.dict(os.environ, WHARF_LOCAL_READS="1"):
             self.assertEqual(code_of_drop_ins_open(path), 0)
 
+    @unittest.skipUnless(os.environ["WHARF_DROP_IN"], "the drop-in was not built")
+    def test_the_drop_in_opens_a_held_primary_with_a_wharf_programs_table(self) -> None:
+        path = self.folder / "held"
+        with wharf.open(path) as db:
+            db.table("ships")
+        set_role(path, "primary")
+        (self.folder / ".held-relay").mkdir()
+        (self.folder / ".held-relay" / "has-standbys").touch()
+        with unittest.mock.patch.dict(os.environ, WHARF_LOCAL_READS="1"):
+            self.assertEqual(code_of_drop_ins_open(path), 0)
+
     def test_other_threads_run_while_a_snapshot_waits_for_the_cluster(self) -> None:
         self.become("cut-off")
         with wharf.open(self.path, timeout=None) as patient, ThreadPoolExecutor() as pool:

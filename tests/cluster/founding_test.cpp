@@ -74,6 +74,18 @@ TEST_F(Founding, AReplacedPrimaryThatStartsFirstWaitsForTheOthers) {
   expect_both_tables(a_, 0, "a, b, c");
 }
 
+TEST_F(Founding, AReplacedPrimaryAnswersNothingWhileItWaitsNorOnceItGivesUpEtcd) {
+  replace_a_by_b();
+  start_with_etcd(a_);
+  a_.await_status(1, "does not answer");
+  Database program = Database::open(a_.path(), {.timeout = std::chrono::milliseconds(500)});
+  EXPECT_THROW((void)program.snapshot(), Error);
+  a_.stop();
+  start(a_);
+  a_.await_log("listens on", 3);
+  EXPECT_FALSE(commits(a_));
+}
+
 TEST_F(Founding, AProgramRunsOnWhileItsPrimaryHoldsTheWriters) {
   const std::string log = directory_.file("program");
   const char* script = R"(trap 'echo stopped >"$0"; exit' TERM; echo runs >"$0"; sleep 250 & wait)";
@@ -133,7 +145,6 @@ TEST_F(Founding, APrimaryThatWaitsSendsItsCommitsAndIsHeard) {
   Database program = a_.open();
   stop_all();
   program.table("second");
-  program.close();
   start_with_etcd(a_);
   start(b_, {"--etcd", etcd_.options().endpoints.front(), "--failover-after", "3600"});
   b_.await_status(1, "following");

@@ -67,6 +67,14 @@ TEST_F(FullDisks, AQuorumRefusesToOutgrowMostVotersAndGoesOn) {
   }
 }
 
+TEST_F(FullDisks, APrimaryIsPromotedAgainWithNoRoomToNoteItsEpoch) {
+  Database program = Database::open(b_.path());
+  program.table("rows");
+  b_.expect_command({"init", "--lagging", "--key-out", key_}, 0, "is a primary now");
+  ASSERT_NE(run({"/bin/cp", "/dev/zero", folder_of(b_) + "/junk"}).status, 0);
+  b_.expect_command({"promote", "--accept-loss"}, 0, "is the primary already");
+}
+
 TEST_F(FullDisks, AStandbyWithNoRoomForItsCopyHoldsNoSnapshotOnThePrimary) {
   load();
   a_.expect_command({"init", "--lagging", "--key-out", key_}, 0, "is a primary now");

@@ -366,6 +366,31 @@ TEST_F(ReturningPrimary, GoesOnOnceItIsPromoted) {
   EXPECT_EQ(error_of_a_write(a_), std::nullopt);
 }
 
+TEST_F(ReturningPrimary, APromotionWithNoRelaySparesOnlyTheNextRelayItsWait) {
+  a_.expect_command({"promote", "--accept-loss"}, 0, "is the primary already");
+  a_.start();
+  a_.await_log("listens on", 2);
+  EXPECT_EQ(a_.open().role().role, wharf::Role::primary);
+  a_.stop();
+  expect_held();
+}
+
+TEST_F(ReturningPrimary, WaitsForStandbysThatAnEarlierReleaseNoted) {
+  ASSERT_TRUE(fs::remove(fs::path(a_.home()) / "has-standbys"));
+  a_.start();
+  a_.await_log("listens on", 2);
+  expect_held();
+}
+
+TEST_F(ReturningPrimary, HoldsOtherUsersInAStickyFolderUnlessAStrangerMadeTheNote) {
+  constexpr uid_t other = 61001;
+  if (chown(fs::path(a_.home()).c_str(), other, -1) != 0) GTEST_SKIP() << "this needs root";
+  fs::permissions(fs::path(a_.path()).parent_path(), fs::perms::sticky_bit, fs::perm_options::add);
+  EXPECT_EQ(a_.open().role().role, wharf::Role::primary);
+  ASSERT_EQ(chown(a_.path().c_str(), other, -1), 0);
+  expect_held();
+}
+
 TEST_F(ReturningPrimary, GoesOnOnceItsStandbysAreRemoved) {
   a_.expect_command({"remove", "b"}, 0, "forgotten");
   expect_held();
