@@ -32,3 +32,7 @@ A flusher that takes over now syncs between the copies, and every flush leaves a
 | `flush_without_recheck`, `position_without_generation`, `twin_without_recheck` | A third recheck, after that sync | The engine has one recheck between the copies again, so the patches are unchanged |
 | `recovery_follows_orphan`, `reuse_before_horizon_durable` | The successor's sync left only one generation in flight | Two new scenarios pause the first flusher before it announces its sync. The second patch frees the segments at that earlier step |
 | `onlooker_ignores_unknown_segment` | The header's note tells the onlooker of the new records too | The patch removes both guards |
+
+## In 0.7.2
+
+`closers_overlap` survived 20,000 seeds. By reading, d58b8e2d had added steps between `close.before_mark` and the mark's write, so the scenario's kill, 5 to 12 steps later, no longer fell between that write and its sync. It now comes 5 to 20 steps later, and the bug is caught again.

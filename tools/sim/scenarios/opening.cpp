@@ -127,7 +127,7 @@ void repeated_mark(Plan& plan) {
                  {.step = "close.before_turn"},
                  {.step = "close.withdrawn", .fault = Fault::wake},
                  {.step = "open.tries", .fault = Fault::kill_all},
-                 {.step = "close.before_mark", .fault = Fault::kill, .delay_min = 5, .delay_max = 12},
+                 {.step = "close.before_mark", .fault = Fault::kill, .delay_min = 5, .delay_max = 20},
                  {.step = "close.before_removal", .fault = Fault::cut_power, .delay_max = 12}};
 }
 
