@@ -71,3 +71,15 @@ The last two give old seeds other paths. The bugs that seeds had shown have ordi
 | `copy-whose-failed-sync-was-ignored-takes-commits` | It has the same case as in 0.7.1. It now repeats the unmount, drops the cache afterwards, and has a variant with no extended attributes | Stricter |
 | `cut-off-lagging-primary-confirms` | `ReturningPrimary.ConfirmsNothingIfAStandbyWasPromoted…` has the primary that returns | As strict |
 | `copy-made-out-of-order-passes`, which 0.7.1 lacks | `Overwriting.SoDoesOneThatReadTheHeaderLast` has the copy that is otherwise in order | As strict |
+
+## After f7dda169
+
+A second checker, also a model, wrote none of these changes. It read the diff from f7dda169 to 84ef7050, and did not run these tests. It found none changed to hide a failure.
+
+| test | change | verdict |
+|---|---|---|
+| The scenario `repeated-mark` | Its kill comes 5 to 20 steps after `close.before_mark`, and not 5 to 12 | As strict. The timing changed [to catch a planted bug again](masked-planted-bugs.md#in-072), and no check changed. Each old delay now comes half as often, also for `log_cut_before_removal_is_durable`, which shares the scenario |
+| `Founding.APrimaryThatWaitsSendsItsCommitsAndIsHeard` | The set-up's handle now stays open to the end | Narrower, with a cause, which replaces the verdict above. With `c` unheard, a new session may have been replaced, so the old test demanded a read that could be stale. The assertions are the same. `AReplacedPrimaryAnswersNothing…` has the new session, but not that its standby follows it and refuses a promotion |
+| `FullDisk.TakesRootsEraseAfterTheOwners…`, which 0.7.1 lacks | It went with [a fix that was undone](bugs/root-reserve-eats-the-spare.md) | The bug is a known issue again, and `root-reserve-eats-the-spare` demands the same erase |
+| `Faults.AFailedCommitOverTwoFilesLeavesNoSuperJournal` | The plain file has three journal modes, among them the old one | Stricter |
+| `DropInExit.WithASignalBlockedNeedsNoTimer`, `DaemonsLostCommit` | New tests share their set-up | As strict |
