@@ -83,3 +83,18 @@ A second checker, also a model, wrote none of these changes. It read the diff fr
 | `FullDisk.TakesRootsEraseAfterTheOwners…`, which 0.7.1 lacks | It went with [a fix that was undone](bugs/root-reserve-eats-the-spare.md) | The bug is a known issue again, and `root-reserve-eats-the-spare` demands the same erase |
 | `Faults.AFailedCommitOverTwoFilesLeavesNoSuperJournal` | The plain file has three journal modes, among them the old one | Stricter |
 | `DropInExit.WithASignalBlockedNeedsNoTimer`, `DaemonsLostCommit` | New tests share their set-up | As strict |
+
+## Fault scripts that gave no verdict
+
+That second checker mended the set-up of six testers' scripts, and ran them on 84ef7050. Their loads, limits and final checks are the same, and each is right with `CONTROL=1`. No one else has checked these mends.
+
+| script | change | verdict |
+|---|---|---|
+| `power-cut-takes-the-status-and-then-the-archives-log` | `cluster init` gets `--lagging` | Right |
+| `standby-from-a-copy-lacks-placed-pages` | It promotes the first host and awaits its quorum, which is otherwise not founded while the second is silent | Right. Both dumps have 160,009 lines |
+| `kept-log-leaves-no-room-for-a-copy` | It promotes the restarted primary, which would wait for its standby | Right. The copy still meets the full disk, as in the old script on 0.7.1 |
+| `notifier-waits-for-a-standbys-relay` | It awaits the copy by a local read | Right |
+| `event-loops-never-fail-without-a-majority` | It starts a second relay | Right by its check, which takes any error. The first errors were `outcome_unknown`, so it does not show the later `busy` |
+| `full-primary-calls-a-sound-standby-parted`, also in `tests/known_issues` | It promotes the primary once both relays are down | Wrong in 3 runs of 4, since it depends on chance. That is [a known issue](bugs/a-forgotten-epoch-stops-a-standby.md). On 0.7.1 it fails alike with and without the mend |
+
+Eleven other scripts of known issues with a cluster, among them all that use `--lagging`, needed no mend, and still fail.

@@ -14,6 +14,7 @@ gets() { for _ in {1..100}; do [[ $("$wharf" get b/db t k --timeout 1 2>&1) == "
 start
 gets old || cannot "the standby took no copy"
 kill $(jobs -p) && wait
+"$wharf" cluster promote a/db --accept-loss &>said || cannot "$(<said)" # or it would wait for b
 python3 - <<'PY' || cannot "the load failed"
 import os, wharf
 for n in range(70):
