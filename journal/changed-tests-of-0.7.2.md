@@ -98,3 +98,5 @@ That second checker mended the set-up of six testers' scripts, and ran them on 8
 | `full-primary-calls-a-sound-standby-parted`, also in `tests/known_issues` | It promotes the primary once both relays are down | Wrong in 3 runs of 4, since it depends on chance. That is [a known issue](bugs/a-forgotten-epoch-stops-a-standby.md). On 0.7.1 it fails alike with and without the mend |
 
 Eleven other scripts of known issues with a cluster, among them all that use `--lagging`, needed no mend, and still fail.
+
+`DropInExit.ThatMayBeInsideMallocAndCanStartNoThreadLeavesTheLog`, which is new, is left out under ThreadSanitizer. It exits with no close on purpose, which that reports as a leaked thread. Only the lead, who made that change, has judged it.
