@@ -1,0 +1,19 @@
+# Open: with a tiny geometry, a watcher misses a change, and a reader gets `corrupt`
+
+**Found by** a tester, which is a model, with the testers' recorded load: `PROCS=5 ./round 20 tmpfs tiny kill,stop`. The lead repeated it in rounds of 1 and 6 s.
+
+**How it shows.** The checker reports a wait for a change that passed over a commit in its range. Or a reading process, which may be the watcher, gets "page N is damaged: it is not part of a tree". No round lost a commit.
+
+| build | rounds | with a missed change | with `corrupt` |
+|---|--:|--:|--:|
+| 0.7.1 | 298 | 1 | 0 |
+| ec9320b5 | 174 | 0 | 0 |
+| 56452e07 | 299 | 1 | 2 |
+
+Each came in the first 2 s of its round. These counts are too small to show whether `corrupt` is new in 0.7.2.
+
+**Cause.** It is not known, and the checker has not been ruled out for the missed change. It was found too late for a fix or a script.
+
+## Other leads of that tester
+
+Each was seen once, near the limit that a quorum's full disks now set. With disks of 48 MB, or with one relay of 0.7.1, a failover took over 20 s. Inserts also gave `not_primary` where 0.7.1 gave `no_space`.
