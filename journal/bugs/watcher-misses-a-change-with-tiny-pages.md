@@ -1,4 +1,4 @@
-# Open: with a tiny geometry, a watcher misses a change, and a reader gets `corrupt`
+# A watcher missed a change, and a reader got `corrupt`
 
 **Found by** a tester, which is a model, with the testers' recorded load: `PROCS=5 ./round 20 tmpfs tiny kill,stop`. The lead repeated it in rounds of 1 and 6 s.
 
@@ -12,7 +12,14 @@
 
 Each came in the first 2 s of its round. These counts are too small to show whether `corrupt` is new in 0.7.2.
 
-**Cause.** It is not known, and the checker has not been ruled out for the missed change. It was found too late for a fix or a script.
+**Cause.** A watch lists the branches above its leaves, and takes a commit that changes none of them to keep the same leaves. But a commit to other rows can split such a branch, and the watch passed over that commit.
+It then missed a split of its leaf under the new branch. That can happen with any size of page. By reading, a leaf that was freed there would give the `corrupt`.
+
+**Fix.** The list is dropped once a commit that is passed over may have changed a branch. The next commit to a watched leaf walks the range again.
+
+**Test.** `WatchedLeaf.IsFollowedThroughASplitAfterItsBranchHasSplit`, which failed in six of its seven cases without the fix. No test shows the `corrupt`, and no tester has tried the fix.
+
+**Cost.** A watch walks its range more often. That was not timed.
 
 ## Other leads of that tester
 

@@ -277,16 +277,21 @@ class RowWatch final : public Watch {
     std::ranges::sort(branches_);
   }
 
+  bool changes_a_branch(const Commit& commit) const {
+    return std::ranges::any_of(commit.pages,
+                               [&](PageId id) { return std::ranges::binary_search(branches_, id); });
+  }
+
   // Then a commit costs no walk of a wide range.
   bool has_same_leaves(const Commit& commit) {
-    const auto is_branch = [&](PageId id) { return std::ranges::binary_search(branches_, id); };
     return !branches_.empty() && before_->shape() == after_->shape() && before_->shape().layer_count == 0 &&
-           std::ranges::none_of(commit.pages, is_branch);
+           !changes_a_branch(commit);
   }
 
   std::optional<Change> follow_log() {
     const LogPosition durable = pager_.confirmed();
     const bool untouched = has_few_telltales() && are_unchanged(pager_.log().region(), telltales_, seen_);
+    if (untouched) branches_.clear();
     Commits commits(pager_.log(), untouched ? durable : seen_, durable);
     std::optional<Commit> commit = commits.next();
     if (commits.is_lost()) return std::nullopt;
@@ -307,6 +312,8 @@ class RowWatch final : public Watch {
           return Change{Change::Kind::certain, number_of(commit->end)};
         before_.swap(after_);
         if (!keeps_leaves) take_stock();
+      } else if (changes_a_branch(*commit)) {
+        branches_.clear();
       }
       seen_ = commit->end;
     }
@@ -326,7 +333,7 @@ class RowWatch final : public Watch {
   std::unique_ptr<Sight> before_;  // null, or it has the rows as they are at seen_
   std::unique_ptr<Sight> after_;
   std::vector<PageId> telltales_;
-  std::vector<PageId> branches_;  // above those, in order
+  std::vector<PageId> branches_;  // above those, in order; empty once they may have changed
   LogPosition seen_;
 };
 

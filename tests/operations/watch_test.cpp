@@ -193,5 +193,30 @@ TEST_F(TinyWatch, TwoProcessesTakeTurnsThroughManyLogResets) {
   EXPECT_LT(db().stats().log_file_bytes, options_.log_bytes_max * 3 / 4) << "only a full log was reset";
 }
 
+// The first commit changes none of the watched leaves, but puts them under a new branch.
+TEST(WatchedLeaf, IsFollowedThroughASplitAfterItsBranchHasSplit) {
+  for (int distant = 100; distant <= 400; distant += 50) {
+    const TempDir dir;
+    Options options;
+    options.geometry.page_bytes = 512;
+    Database database = Database::open(dir.file(), options);
+    const Table table = database.table("t");
+    const auto put = [&](const std::string& prefix, int count) {
+      database.update([&](Transaction& change) {
+        for (int row = 0; row < count; ++row)
+          change.put(table, prefix + std::to_string(1000 + row), std::string(40, 'v'));
+      });
+    };
+    put("a", 2000);
+    put("y", 30);
+    const Position after = database.snapshot().position();
+    put("b", distant);
+    put("y2", 20);
+    put("z", 1);
+    const Change change = wait_for_change(database, table, {"z", "zz"}, after, std::chrono::seconds(0));
+    EXPECT_NE(change.kind, Change::Kind::none) << distant;
+  }
+}
+
 }  // namespace
 }  // namespace wharf::test
