@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "api/for_bindings.h"
+#include "c/handles.h"
+
 namespace wharf::node {
 
 using Shared = std::shared_ptr<Connection>;
@@ -29,6 +32,7 @@ Connection& Connection::of(const Call& call) {
 }
 
 std::shared_ptr<Handle> Connection::detach() {
+  running_body_.reset();
   views.clear();
   records.clear();
   feeds.clear();
@@ -126,8 +130,10 @@ napi_value Connection::in_own_thread(const Call& call, std::function<Finish()> w
 
 void Connection::update(uint64_t call) {
   commit(call, [this, call](wharf_ticket* ticket) {
+    bool has_run = false;
     auto body = [&](wharf_txn* txn) -> wharf_status {
-      loop_->post([this, call, txn] { run_body(call, txn); });
+      loop_->post(
+          [this, call, txn, is_rerun = std::exchange(has_run, true)] { run_body(call, txn, is_rerun); });
       return writer_.await_return() && body_threw_.has_value() ? WHARF_OK : WHARF_INTERRUPTED;
     };
     const auto enter = [](void* context, wharf_txn* txn) {
@@ -137,18 +143,29 @@ void Connection::update(uint64_t call) {
   });
 }
 
+bool Connection::is_in_body() const {
+  return wharf::is_in_body(*db());
+}
+
+void Connection::end_body(bool threw) {
+  running_body_.reset();
+  body_threw_ = threw;
+}
+
 // Only `end_body` says how a body ended, since the call also runs the program's queued ticks and throws what they throw.
 // A body that is cut short, as in a worker that is terminated, rolls back and fails its update.
-void Connection::run_body(uint64_t call, wharf_txn* txn) {
+void Connection::run_body(uint64_t call, wharf_txn* txn, bool is_rerun) {
   std::optional<uint64_t> view;
   body_threw_.reset();
   const auto give_back = [&] {
+    running_body_.reset();
     if (view) views.remove(*view);
     if (body_threw_.value_or(true)) wharf_end(txn);
     if (writer_.give_back()) loop_->stay_awake(hand_over_wait());
   };
   try {
     view = views.add({txn});
+    running_body_ = enter_lent_body(*db(), is_rerun);
     loop_->call("runBody", {js_.number(call), js_.number(*view)});
   } catch (const std::exception&) {
     give_back();

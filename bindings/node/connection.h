@@ -56,14 +56,16 @@ class Connection {
   Registry<View> views{"snapshot or transaction"};
   Registry<std::shared_ptr<wharf_records>> records{"table of records"};
   Registry<std::shared_ptr<wharf_feed>> feeds{"feed"};
-  void end_body(bool threw) { body_threw_ = threw; }
+  void end_body(bool threw);
+  bool is_in_body() const;  // of an update on this database, for which a commit is refused
 
  private:
   void take_events();
-  void run_body(uint64_t call, wharf_txn* txn);
+  void run_body(uint64_t call, wharf_txn* txn, bool is_rerun);
 
   Js js_;
   std::shared_ptr<Handle> handle_;
+  std::shared_ptr<void> running_body_;
   std::optional<bool> body_threw_;  // the writer reads it once it has its transaction back
   Loop* loop_ = nullptr;            // null once detached
   std::mutex waits_mutex_;

@@ -76,6 +76,10 @@ napi_value end_body(const Call& call) {
   return nullptr;
 }
 
+napi_value is_in_body(const Call& call) {
+  return call.boolean(Connection::of(call).is_in_body());
+}
+
 napi_value table(const Call& call) {
   const std::string name = call.name(call[2], "a table's name");
   return Connection::in_own_thread(call, [name, handle = Connection::of(call).handle()]() -> Finish {
@@ -167,6 +171,7 @@ void export_database(const Js& js, napi_value exports) {
                     {"table", table},
                     {"update", update},
                     {"endBody", end_body},
+                    {"isInBody", is_in_body},
                     {"commit", commit},
                     {"write", write},
                     {"expectCommit", expect_commit},

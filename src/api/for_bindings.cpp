@@ -1,5 +1,6 @@
 #include "api/for_bindings.h"
 
+#include "api/running_body.h"
 #include "api/state.h"
 #include "files/quorum_file.h"
 #include "platform/process.h"
@@ -13,6 +14,14 @@ void check_interrupted(Database& database) {
 
 void check_may_create_database(const std::filesystem::path& path) {
   check_may_create(platform::resolve_path(path.native()));
+}
+
+std::shared_ptr<void> enter_lent_body(Database& database, bool is_rerun) {
+  return std::make_shared<RunningBody>(Database::State::engine_behind(database), is_rerun);
+}
+
+bool is_in_body(Database& database) {
+  return is_inside_update(Database::State::engine_behind(database));
 }
 
 bool may_make_unusual_calls() {

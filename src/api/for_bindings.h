@@ -11,6 +11,12 @@ void check_interrupted(Database& database);
 // For a binding that makes the empty file itself. Errc::not_found if that name has no database, and belongs to a cluster.
 void check_may_create_database(const std::filesystem::path& path);
 
+// For a binding that runs an update's body on another thread than the update. While the result lives, the caller's thread is in
+// that body.
+std::shared_ptr<void> enter_lent_body(Database& database, bool is_rerun);
+// True if a commit from this thread would be refused, as one from inside a body.
+bool is_in_body(Database& database);
+
 // False under a filter, which may kill for a system call that it does not expect.
 bool may_make_unusual_calls();
 

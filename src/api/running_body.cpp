@@ -52,17 +52,22 @@ RunningBody::~RunningBody() {
   running_notes();
 }
 
-void check_outside_update(txn::Engine& engine) {
+bool is_inside_update(txn::Engine& engine) {
   for (const Note* note = running_notes(); note != nullptr; note = note->next) {
     if (note->file_identity != engine.file_identity() || note->fork_count != platform::fork_count()) continue;
     if (note->engine != &engine && !note->is_rerun) continue;
     const uint64_t fiber = current_fiber(engine);
-    if (fiber != 0 && note->fiber != 0 && fiber != note->fiber) continue;
-    fail(Errc::invalid_argument, engine.pager().path(),
-         "this thread is in the body of an update on the same database, and each rerun of it would commit "
-         "again; write through the body's own transaction, or commit after the update",
-         fiber == 0 ? " (with fibers, set Options::current_fiber)" : "");
+    if (fiber == 0 || note->fiber == 0 || fiber == note->fiber) return true;
   }
+  return false;
+}
+
+void check_outside_update(txn::Engine& engine) {
+  if (!is_inside_update(engine)) return;
+  fail(Errc::invalid_argument, engine.pager().path(),
+       "this thread is in the body of an update on the same database, and each rerun of it would commit "
+       "again; write through the body's own transaction, or commit after the update",
+       current_fiber(engine) == 0 ? " (with fibers, set Options::current_fiber)" : "");
 }
 
 }  // namespace wharf

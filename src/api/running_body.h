@@ -22,8 +22,9 @@ class RunningBody {
   Note* note_;
 };
 
-// Errc::invalid_argument if the caller is in such a body on this engine. Another handle stands for another
-// user of the database, so it is refused only in a rerun, where its commit would be a repeat.
-void check_outside_update(txn::Engine& engine);
+// Whether the caller is in such a body on this engine. Another handle stands for another user of the database, so
+// its body counts only in a rerun, where a commit would be a repeat.
+bool is_inside_update(txn::Engine& engine);
+void check_outside_update(txn::Engine& engine);  // Errc::invalid_argument if it is
 
 }  // namespace wharf

@@ -3,7 +3,7 @@
 
 const assert = require('node:assert/strict');
 const { AsyncLocalStorage } = require('node:async_hooks');
-const { execFile, spawn } = require('node:child_process');
+const { execFile, execFileSync, spawn } = require('node:child_process');
 const { once } = require('node:events');
 const { mkdtempSync, readdirSync, rmSync } = require('node:fs');
 const { tmpdir } = require('node:os');
@@ -519,6 +519,38 @@ testOnDatabase('a commit from inside a body is refused', async (fixture) => {
   assert.throws(() => other.get(table, 'begun'), { code: 'WHARF_INVALID_ARGUMENT' });
   await db.put(table, 'later', '');
   assert.deepEqual(keysIn(fixture), ['later', 'own']);
+});
+
+testOnDatabase("a rerun's commit through another handle is refused", async (fixture) => {
+  const { db, table, path } = fixture;
+  const [same, unrelated] = await Promise.all([wharf.open(path), wharf.open(`${path}-unrelated`)]);
+  const elsewhere = await unrelated.table('t');
+  /** @param {Promise<unknown>} call */
+  const outcomeOf = (call) => call.then(() => 'done').catch((error) => error.code);
+  /** @type {Promise<string[]>[]} */
+  const outcomes = [];
+  await db.update((txn) => {
+    const run = String(outcomes.length);
+    const begun = same.begin();
+    begun.put(table, `begun ${run}`, '');
+    txn.put(table, 'own', txn.get(table, 'rival') ?? '');
+    if (run === '0') execFileSync(String(process.env.WHARF_COMMAND), ['put', path, 't', 'rival', 'v']);
+    const calls = [
+      same.put(table, `put ${run}`, ''),
+      same.update((inner) => inner.put(table, `inner ${run}`, '')),
+      begun.commit(),
+      unrelated.put(elsewhere, run, ''),
+    ];
+    outcomes.push(Promise.all(calls.map(outcomeOf)));
+  });
+  const refused = 'WHARF_INVALID_ARGUMENT';
+  assert.deepEqual(await Promise.all(outcomes), [
+    ['done', 'done', 'done', 'done'],
+    [refused, refused, refused, 'done'],
+  ]);
+  await same.put(table, 'later', '');
+  await Promise.all([same.close(), unrelated.close()]);
+  assert.deepEqual(keysIn(fixture), ['begun 0', 'inner 0', 'later', 'own', 'put 0', 'rival']);
 });
 
 testOnDatabase('a feed keeps the point that it was called with', async ({ db, table, path }) => {

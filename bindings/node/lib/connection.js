@@ -15,7 +15,6 @@ function interruption() {
 class Connection {
   handle;
   isOpen = true; // until nothing native is left of it
-  isInBody = false;
   #calls = new Map();
   #lastCall = 0;
   #tasks = new Set(); // that a close lets finish
@@ -25,6 +24,10 @@ class Connection {
     const connection = new Connection();
     connection.handle = await native.open(path, settings, label, connection);
     return connection;
+  }
+
+  get isInBody() {
+    return this.isOpen && native.isInBody(this.handle);
   }
 
   inBackground(start, ...parameters) {
@@ -91,17 +94,15 @@ class Connection {
 
   runBody(number, transaction) {
     const call = this.#calls.get(number);
-    this.isInBody = true;
     try {
       call.run = { result: call.context.runInAsyncScope(call.body, undefined, transaction) };
     } catch (error) {
       call.run = { threw: true, error };
     }
-    this.isInBody = false;
     native.endBody(this.handle, call.run.threw === true);
   }
 
-  // The engine's own check goes by thread, and a body runs on another than its update.
+  // The engine's own check would come later, on the thread that orders commits.
   #checkOutsideBody() {
     if (!this.isInBody) return;
     throw failure(
