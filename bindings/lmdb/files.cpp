@@ -68,9 +68,12 @@ Files::Files(const char* path, unsigned flags, mode_t mode)
       real_folder_(Descriptor::open(behind_links(data_path_).parent_path(), O_PATH | O_DIRECTORY)) {}
 
 Descriptor Files::open_data(mode_t mode) const {
-  if ((flags_ & MDB_RDONLY) == 0 && eaccess(data_path_.c_str(), F_OK) != 0 && errno == ENOENT)
-    check_may_create_database(data_path_);
-  return Descriptor::open(data_path_, (flags_ & MDB_RDONLY) != 0 ? O_RDONLY : O_RDWR | O_CREAT, mode);
+  if ((flags_ & MDB_RDONLY) != 0) return Descriptor::open(data_path_, O_RDONLY);
+  for (;;) {
+    if (Descriptor data = Descriptor::try_open(data_path_, O_RDWR)) return data;
+    if (errno != ENOENT || should_create_database(data_path_))
+      return Descriptor::open(data_path_, O_RDWR | O_CREAT, mode);
+  }
 }
 
 // Programs delete a file that gives MDB_INVALID, so that is only for one that is nobody's database.

@@ -55,8 +55,7 @@ int open_database(const char* path, sqlite3_file* file, int flags, int* granted)
   if (sqlite3_uri_boolean(path, "nolock", 0) != 0)
     throw Error(Errc::invalid_argument,
                 std::string(path) + ": transactions need SQLite's locks; leave out nolock=1");
-  if ((flags & SQLITE_OPEN_CREATE) != 0 && eaccess(path, F_OK) != 0) {
-    check_may_create_database(path);
+  if ((flags & SQLITE_OPEN_CREATE) != 0 && eaccess(path, F_OK) != 0 && should_create_database(path)) {
     if (const int code = create_empty(path, file, flags); code != SQLITE_OK) return code;
   }
   const bool is_writable = eaccess(path, W_OK) == 0;

@@ -6,7 +6,7 @@ A tester, which is a model, found these on the real programs.
 |---|---|---|---|
 | Ctrl-C and `close` waited for a whole index to be built | Only waits ask `Options::interrupted`, and each batch's were too short | A build and a sweep call `check_interrupted` between batches | `LongWorkCanBeInterrupted…` |
 | In Node, four calls of `open` or `tableSizes` on a host that was cut off stopped all work on files, and one held up the exit | They waited for the cluster in libuv's pool | An open has its own thread, and `tableSizes` uses the connection's | "a wait for the cluster holds up neither…" |
-| SQLite or the drop-in left an empty file on a standby that had no copy yet | They make the file before the engine can refuse, to choose its rights | They call `check_may_create_database` first | `AnOpenBeforeAStandbysFirstCopy…`, `test_the_drop_in_creates_nothing…` |
+| SQLite or the drop-in left an empty file on a standby that had no copy yet | They make the file before the engine can refuse, to choose its rights | They call `should_create_database` first | `AnOpenBeforeAStandbysFirstCopy…`, `test_the_drop_in_creates_nothing…` |
 | The drop-in's opens and readers waited for ever on a host that was cut off | Its handle has no timeout, as LMDB has none | On a cluster's host its readers give `EBUSY` after 10 s | `test_the_drop_in_gives_up…` |
 
 **Cost.** The bindings now use one private header. A program for LMDB gets an error in an outage of over 10 s, which it used to wait out.

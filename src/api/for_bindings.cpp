@@ -3,6 +3,7 @@
 #include "api/running_body.h"
 #include "api/state.h"
 #include "files/quorum_file.h"
+#include "files/sqlite_neighbours.h"
 #include "platform/process.h"
 
 namespace wharf {
@@ -12,8 +13,10 @@ void check_interrupted(Database& database) {
   pager.deadline().check_interrupted(pager.path(), "long work to end");
 }
 
-void check_may_create_database(const std::filesystem::path& path) {
-  check_may_create(platform::resolve_path(path.native()));
+bool should_create_database(const std::filesystem::path& path) {
+  const platform::Path resolved = platform::resolve_path(path.native());
+  check_may_create(resolved);
+  return !try_make_up_for_set_aside(resolved);
 }
 
 std::shared_ptr<void> enter_lent_body(Database& database, bool is_rerun) {

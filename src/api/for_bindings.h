@@ -8,8 +8,9 @@ namespace wharf {
 // For long work that is made of short calls, none of which need wait. Errc::interrupted if Options::interrupted says so.
 void check_interrupted(Database& database);
 
-// For a binding that makes the empty file itself. Errc::not_found if that name has no database, and belongs to a cluster.
-void check_may_create_database(const std::filesystem::path& path);
+// For a binding that has found no file, and would make the empty one itself. Errc::not_found if that name has no database, and
+// belongs to a cluster. False if this has made it, with the rights of one that was set aside (files/sqlite_neighbours.h).
+[[nodiscard]] bool should_create_database(const std::filesystem::path& path);
 
 // For a binding that runs an update's body on another thread than the update. While the result lives, the caller's thread is in
 // that body.

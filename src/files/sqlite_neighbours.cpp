@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <deque>
 #include <vector>
 
 #include "base/fail.h"
@@ -23,6 +24,16 @@ constexpr uint64_t movers_byte = sqlite_locks.offset + sqlite_locks.size;
 
 // A running process that sets a file aside is done well within this.
 constexpr platform::Nanos mover_patience = 200 * platform::millisecond;
+
+constexpr std::array log_endings{"-wal", "-journal"};
+
+bool has_logs_name(const platform::Path& path) {
+  return std::ranges::any_of(log_endings, [&](const char* ending) { return path.name().ends_with(ending); });
+}
+
+platform::Path aside_path(const platform::Path& log, int number) {
+  return platform::sibling_path(log, concat("-of-sqlite-", number));
+}
 
 enum class Content { foreign, blank, pages };
 
@@ -81,9 +92,7 @@ bool try_be_only_mover(const File& log) {
 void set_aside(const File& log, Content content) {
   try {
     for (int number = 1;; ++number) {
-      if (platform::rename_to_free_name(log.path(),
-                                        platform::sibling_path(log.path(), concat("-of-sqlite-", number))))
-        return;
+      if (platform::rename_to_free_name(log.path(), aside_path(log.path(), number))) return;
     }
   } catch (const Error& error) {
     if (!log.has_its_name()) return;  // another opener was first
@@ -126,9 +135,35 @@ SqliteLockout::~SqliteLockout() {
 }
 
 void set_sqlite_logs_aside(const File& file, const platform::Path& name) {
-  for (const char* const ending : {"-wal", "-journal"}) {
+  for (const char* const ending : log_endings) {
     if (try_set_aside(platform::sibling_path(name, ending), file)) file.sync_directory(name);
   }
+}
+
+// The file itself cannot come back, since it may be SQLite's after all.
+bool try_make_up_for_set_aside(const platform::Path& path) {
+  if (!has_logs_name(path)) return false;
+  bool was_set_aside = false;
+  std::deque<File> models;
+  std::vector<const File*> sources;
+  for (int number = 1; const auto size = platform::size_of(aside_path(path, number)); ++number) {
+    if (*size != 0) continue;
+    was_set_aside = true;
+    std::optional<File> aside = File::open_found(aside_path(path, number), platform::Access::read);
+    if (aside && !platform::may_be_a_strangers(aside->path()))
+      sources.push_back(&models.emplace_back(std::move(*aside)));
+  }
+  if (was_set_aside) File::create_for(path, path, sources);
+  return was_set_aside;
+}
+
+// It looks for such a file only once the name is missing, which is after the rename.
+std::optional<File> open_or_create_main(const platform::Path& path) {
+  while (has_logs_name(path)) {
+    if (std::optional<File> file = File::open(path, platform::Access::write)) return file;
+    if (!try_make_up_for_set_aside(path)) break;
+  }
+  return File::open(path, platform::Access::create);
 }
 
 }  // namespace wharf

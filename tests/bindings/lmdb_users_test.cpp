@@ -1,7 +1,10 @@
 // The drop-in's own files, for a user who is not root.
 #include <fcntl.h>
 #include <grp.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
+
+#include <fstream>
 
 #include "bindings/lmdb_fixture.h"
 #include "platform/call_filter.h"
@@ -81,6 +84,20 @@ TEST_F(DropInUsers, ARelativePathNeedsNoRightsAboveTheCurrentFolder) {
     store("k", "v");
   }));
   EXPECT_TRUE(fs::exists(home + "/table-wharf-lock"));
+}
+
+TEST_F(DropInUsers, ANewDatabaseHasTheModeOfItsEmptyFileThatWasSetAside) {
+  const std::string path = folder.file("table-journal");
+  std::ofstream(path).close();
+  fs::permissions(path, fs::perms{0600});
+  ASSERT_EQ(open(folder.file("table"), MDB_NOSUBDIR), 0);
+  mdb_env_close(std::exchange(env, nullptr));
+  ASSERT_FALSE(fs::exists(path));
+  ASSERT_EQ(mdb_env_create(&env), 0);
+  const mode_t before = umask(022);
+  EXPECT_EQ(mdb_env_open(env, path.c_str(), MDB_NOSUBDIR, 0644), 0);
+  umask(before);
+  EXPECT_EQ(fs::status(path).permissions(), fs::perms{0600});
 }
 
 TEST_F(DropInUsers, ACopyIsClosedToThoseWhoCannotEnterTheSourcesFolder) {

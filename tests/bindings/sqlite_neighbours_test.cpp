@@ -67,6 +67,17 @@ TEST_F(Neighbours, AnEmptyJournalThatAConnectionMayYetFillIsSetAside) {
   }
 }
 
+TEST_F(Neighbours, ANewDatabaseHasTheModeOfItsEmptyFileThatWasSetAside) {
+  const std::string path = dir_.file() + "-journal";
+  std::ofstream(path).close();
+  fs::permissions(path, fs::perms(0600));
+  Database::open(dir_.file()).close();
+  const mode_t before = umask(022);
+  SqlConnection(path).run("create table secrets(n)");
+  umask(before);
+  EXPECT_EQ(fs::status(path).permissions(), fs::perms(0600));
+}
+
 TEST_F(Neighbours, ANewDatabaseOrAFileThatOnlyStartsWithZerosIsNotTakenForSqlites) {
   const std::string lmdb_start = std::string(10, '\0') + "\x08" + std::string(5, '\0') + "\xde\xc0\xef\xbe";
   for (const std::string& content : {std::string(), lmdb_start, std::string(70'000, '\0')}) {

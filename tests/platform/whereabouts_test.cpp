@@ -63,6 +63,25 @@ TEST(Whereabouts, ADatabaseIsNotCreatedInAFileThatWasJustSetAside) {
   EXPECT_EQ(contents_of(path)["t"].size(), 1U);
 }
 
+TEST(Whereabouts, ADatabaseGetsTheRightsOfItsEmptyFileThatWasSetAside) {
+  for (const std::string name : {"db-journal", "db-wal"}) {
+    for (const fs::perms mode : {fs::perms(0600), fs::perms(0640), fs::perms(0644)}) {
+      const TempDir dir;
+      const std::string path = dir.file(name);
+      write_file(path, "");
+      fs::permissions(path, mode);
+      Database::open(dir.file("db"));
+      ASSERT_FALSE(fs::exists(path));
+      EXPECT_TRUE(Child([&] {
+                    umask(022);
+                    put_rows(Database::open(path), "t", {{"key", "value"}});
+                  }).succeeds());
+      EXPECT_EQ(fs::status(path).permissions(), mode) << name;
+      EXPECT_EQ(contents_of(path)["t"].size(), 1U);
+    }
+  }
+}
+
 TEST(Whereabouts, ALateOpenerDoesNotSetAsideADatabaseThatHasSinceGotTheName) {
   for (const std::string_view pause : {"open.finds_sqlite_log", "open.moves_sqlite_log"}) {
     const TempDir dir;
