@@ -1,10 +1,20 @@
 #include "api/fixture.h"
 
+#include <pthread.h>
+
 #include "pager/pager.h"
 #include "tree/catalog.h"
 #include "tree/check.h"
 
 namespace wharf::test {
+namespace {
+
+// The engine's own threads reach steps too, so a fork must wait until none of them holds this.
+std::mutex steps_mutex;
+[[maybe_unused]] const int is_held_through_forks =
+    pthread_atfork([] { steps_mutex.lock(); }, [] { steps_mutex.unlock(); }, [] { steps_mutex.unlock(); });
+
+}  // namespace
 
 std::string key_of(uint64_t number) {
   const std::string digits = std::to_string(number);
@@ -106,7 +116,7 @@ size_t Api::hidden_trees() {
   return tree::list_hidden(*lane).size();
 }
 
-// Only this layer's steps count. The pager's own threads reach others, and may hold the mutex at a fork.
+// Only the steps that tests ask about count.
 void Api::on_step(std::string_view step) {
   if (!step.starts_with("txn.") && !step.starts_with("exclusive.") && !step.starts_with("feed.") &&
       !step.starts_with("restore.") && !step.starts_with("prints.") && step != "read.mid_copy" &&
@@ -114,7 +124,7 @@ void Api::on_step(std::string_view step) {
       step != "commit.after_order" && step != "commit.part_kept" && step != "versions.short_cut" &&
       step != "read.image_among_many")
     return;
-  std::unique_lock lock(mutex_);
+  std::unique_lock lock(steps_mutex);
   ++reached_[step];
   const auto found = actions_.find(step);
   if (found == actions_.end()) return;
@@ -124,13 +134,13 @@ void Api::on_step(std::string_view step) {
 }
 
 uint64_t Api::times_reached(const std::string& step) {
-  const std::lock_guard lock(mutex_);
+  const std::lock_guard lock(steps_mutex);
   const auto found = reached_.find(step);
   return found == reached_.end() ? 0 : found->second;
 }
 
 void Api::at_step(const std::string& step, std::function<void()> action) {
-  const std::lock_guard lock(mutex_);
+  const std::lock_guard lock(steps_mutex);
   actions_[step] = std::move(action);
 }
 

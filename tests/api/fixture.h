@@ -67,7 +67,6 @@ class Api : public testing::Test {
   void on_step(std::string_view step);
 
   TempDir dir_;
-  std::mutex mutex_;
   // Counting a step must not call operator new, which some tests make fail. Steps are named by literals.
   std::array<std::byte, 1 << 14> counts_bytes_{};
   std::pmr::monotonic_buffer_resource counts_memory_{counts_bytes_.data(), counts_bytes_.size()};

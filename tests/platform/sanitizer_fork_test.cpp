@@ -5,7 +5,7 @@
 #include <thread>
 #include <vector>
 
-#include "support/child.h"
+#include "api/fixture.h"
 
 namespace wharf::test {
 namespace {
@@ -25,6 +25,16 @@ TEST(Fork, AChildCanAllocateWhateverOtherThreadsWereDoing) {
     });
   }
   for (int child = 0; child < 30; ++child) ASSERT_TRUE(Child(allocate_much).succeeds());
+}
+
+using ForkInATest = Api;
+
+TEST_F(ForkInATest, AChildCanCountStepsWhateverOtherThreadsWereReaching) {
+  const std::jthread other([](const std::stop_token& stop) {
+    while (!stop.stop_requested()) reached("read.mid_copy");
+  });
+  for (int child = 0; child < 100; ++child)
+    ASSERT_TRUE(Child([&] { times_reached("read.mid_copy"); }).succeeds());
 }
 
 }  // namespace
