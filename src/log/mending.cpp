@@ -15,11 +15,9 @@ struct Stored {
 // whether that copy had any such block.
 bool rewrite_unstored(const Log& log, const Replay& replay, uint32_t copy) {
   bool has_written = false;
-  LogPosition end = replay.end;
-  for (auto header = replay.followed.rbegin(); header != replay.followed.rend(); ++header) {
-    const uint64_t start = segment_offset(header->segment, log.region().header().segment_bytes, copy);
+  for (const auto& [header, end] : replay.needed) {
+    const uint64_t start = segment_offset(header.segment, log.region().header().segment_bytes, copy);
     has_written |= log.file().rewrite_what_the_disk_lacks({start, offset_of(end)});
-    end = header->opening.previous_end;
   }
   if (has_written) reached("recovery.rewrites_unstored");
   return has_written;
@@ -31,12 +29,17 @@ class CopyMender {
   CopyMender(const Log& log, uint32_t copy)
       : log_(log), file_(log.file()), segment_bytes_(log.region().header().segment_bytes), copy_(copy) {}
 
+  CopyMender& with_repairs(const std::vector<Replay::Record>& with_one_copy) {
+    for (const Replay::Record& record : with_one_copy) {
+      if (!is_ours(record.file_offset)) add(record.file_offset, record.bytes);
+    }
+    return *this;
+  }
+
   // An unread place gets zeros. If it read again later, it could show a commit that this session had done without.
   CopyMender& with_faults(const Replay& replay) {
     static constexpr std::array<char, sizeof(RecordHeader)> no_record{};
-    for (const Replay::Record& record : replay.with_one_copy) {
-      if (!is_ours(record.file_offset)) add(record.file_offset, record.bytes);
-    }
+    with_repairs(replay.with_one_copy);
     for (const uint64_t offset : replay.unread) {
       if (is_ours(offset)) add(offset, no_record);
     }
@@ -59,7 +62,7 @@ class CopyMender {
     reached("recovery.before_rewrite");
     int tries = 0;
     const auto write = [&] {
-      ++tries;
+      if (++tries > 1) reached("recovery.tries_again");
       if (compared_ != nullptr) rewrite_unstored(log_, *compared_, copy_);
       for (const auto& [offset, bytes] : writes_) write_over_bad_blocks(file_, offset, bytes);
     };
@@ -81,7 +84,36 @@ class CopyMender {
   std::vector<std::pair<uint64_t, ByteSpan>> writes_;
 };
 
+// A copy that the disk lacked may have read as sound in the replay, and been evicted before the disk was asked. By now
+// the page cache has only what the disk has, so the copies are compared again. False if a record may still have only one.
+bool mend_evicted(const Log& log, const Replay& replay) {
+  std::vector<Replay::Record> with_one_copy;
+  const bool has_all = compare_copies(log, replay, replay.end, [&](const StoredRecord& record) {
+    if (record.other != StoredRecord::Other::no_fault_seen)
+      with_one_copy.push_back(Replay::Record::of(record));
+  });
+  if (with_one_copy.empty()) return has_all;
+  reached("recovery.mends_evicted");
+  for (uint32_t copy = 0; copy < log_copies; ++copy) {
+    if (!CopyMender(log, copy).with_repairs(with_one_copy).store().at_first_try) return false;
+  }
+  return has_all;
+}
+
 }  // namespace
+
+bool compare_copies(const Log& log, const Replay& replay, LogPosition until,
+                    const SegmentReader::Visit& visit) {
+  SegmentReader reader(log.file(), log.region().header().segment_bytes, SegmentReader::Twin::compared);
+  bool has_all = true;
+  for (const auto& [header, end] : replay.needed) {
+    const LogPosition stop = std::min(end, until);
+    if (stop <= header.record.position) continue;
+    reader.move_to(header.segment, 0, offset_of(stop));
+    has_all &= reader.walk(header.record.position, stop, header.opening.salt, visit) == stop;
+  }
+  return has_all;
+}
 
 // The first copy is made whole before the twin is touched, and the twin is durable before the first is written again.
 // The first step syncs even if it writes nothing, since a killed process may have left the first copy on its way to the disk.
@@ -93,7 +125,7 @@ bool mend_log(const Log& log, const Replay& replay) {
   if (copies_agree && first.at_first_try && (replay.tail.empty() || replay.end <= replay.noted)) {
     bool is_twin_stored = false;
     caught([&] { is_twin_stored = !rewrite_unstored(log, replay, 1); }, Errc::io, Errc::no_space);
-    if (is_twin_stored) return reached("recovery.tail_was_noted"), true;
+    if (is_twin_stored) return mend_evicted(log, replay) && (reached("recovery.tail_was_noted"), true);
   }
   const Stored twin = CopyMender(log, 1).with_unstored(replay).with_faults(replay).with_tail(replay).store();
   const Stored tail =
@@ -103,6 +135,7 @@ bool mend_log(const Log& log, const Replay& replay) {
   if (twin.error) reached("recovery.lacks_twin");
   // A sync that failed may also have dropped the repairs of a recovery that was killed, which read as sound.
   if (!first.at_first_try || !twin.at_first_try || !tail.at_first_try) return false;
+  if (!mend_evicted(log, replay)) return false;
   reached("recovery.mended");
   return true;
 }

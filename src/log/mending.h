@@ -5,6 +5,10 @@
 
 namespace wharf {
 
+// Visits the needed records before `until`, each with what is known of its other copy. False if one has no sound copy.
+bool compare_copies(const Log& log, const Replay& replay, LogPosition until,
+                    const SegmentReader::Visit& visit);
+
 // Writes each bad copy from the good one, and both copies of a tail that no note covers. It syncs one copy before it writes the other, so
 // that a power cut never finds both in flight. False if only one copy may have been stored, and throws if the tail has none.
 [[nodiscard]] bool mend_log(const Log& log, const Replay& replay);

@@ -18,6 +18,14 @@ struct Replay {
     LogPosition end;
     uint64_t file_offset;  // of an intact copy
     std::vector<char> bytes;
+
+    static Record of(const StoredRecord& stored) {
+      return {stored.header.end(), stored.file_offset, {stored.bytes.begin(), stored.bytes.end()}};
+    }
+  };
+  struct Stretch {  // the records of one segment
+    SegmentHeader header;
+    LogPosition end;
   };
 
   LogPosition horizon{};  // the highest that a segment header or a reset record names
@@ -27,6 +35,7 @@ struct Replay {
   LogPosition noted{};                  // likewise, by the notes
   bool ends_with_file = false;          // see LogScanner
   std::vector<SegmentHeader> followed;  // from the horizon's segment to the end's
+  std::vector<Stretch> needed;          // all that the next recovery may read, newest first
   std::deque<Record> tail;              // the records that no later one proves durable
   std::vector<Record> with_one_copy;    // those whose other copy is torn, damaged or unreadable
   std::set<Generation> flawed;          // where that is not explained by a flush that had not finished

@@ -141,6 +141,19 @@ void rotting_log(Plan& plan) {
                  {.step = "recovery.mended", .fault = Fault::cut_power, .delay_max = 200}};
 }
 
+// The disk fails to store a recovery's repair, and that recovery is killed. The next one reads the repair from the page
+// cache, which then drops it.
+void evicted_repair(Plan& plan) {
+  rotting_log(plan);
+  plan.actions.set({{update, 1}});
+  plan.script = {{.step = "flush.before_publish", .fault = Fault::kill_all, .one_in = 6},
+                 {.step = "recovery.finds_one_copy"},
+                 {.step = "recovery.before_rewrite", .fault = Fault::fail_sync, .one_in = 2},
+                 {.step = "recovery.tries_again", .fault = Fault::kill_all},
+                 {.step = "recovery.before_rewrite", .fault = Fault::drop_cache},
+                 {.step = "recovery.mended", .fault = Fault::cut_power, .delay_max = 200}};
+}
+
 // The power fails during a flush, or during the recovery that follows a killed one. Every sector of the log that was on
 // its way to the disk turns to garbage.
 void garbled_in_flight(Plan& plan) {
@@ -194,6 +207,7 @@ Scenarios log_scenarios() {
       {"archived-crash-loop", archived_crash_loop},
       {"evicted-after-lone-checkpoint", evicted_after_lone_checkpoint},
       {"rotting-log", rotting_log},
+      {"evicted-repair", evicted_repair},
       {"garbled-in-flight", garbled_in_flight},
   };
 }
