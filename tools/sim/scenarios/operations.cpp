@@ -51,6 +51,19 @@ void abandoned_commit(Plan& plan) {
   plan.script = {{.step = "flush.before_write", .fault = Fault::kill, .one_in = 2}};
 }
 
+// Long keys fill a table under its watchers, so branches split often. The log is not reset, or they would go by stamps.
+void watched_splits(Plan& plan) {
+  cast(plan, {6, 1, 200}, {{blind_write, 12}, {wait_for_change, 1}});
+  plan.threads_max = 3;
+  plan.options.geometry.index_buckets = 1024;
+  plan.options.geometry.checkpoint_bytes = 1 << 20;
+  plan.options.log_bytes_max = 16 << 20;
+  plan.keys = 200;
+  plan.key_bytes_max = 64;
+  plan.value_bytes_max = 150;
+  plan.operations_max = 4;
+}
+
 void shrinking(Plan& plan) {
   cast(plan, {2, 1, 40}, {{update, 2}, {bulk_load, 3}, {change_tables, 2}, {compact, 4}, {checkpoint, 1}});
   plan.keys = 40;
@@ -152,6 +165,7 @@ Scenarios operations_scenarios() {
       {"cut-after-upgrade", cut_after_upgrade},
       {"two-finish-upgrade", two_finish_upgrade},
       {"abandoned-commit", abandoned_commit},
+      {"watched-splits", watched_splits},
       {"commit-across-compaction", commit_across_compaction},
       {"sleeping-compactions", sleeping_compactions},
       {"checkpoint-across-compaction", checkpoint_across_compaction},
