@@ -247,7 +247,7 @@ Moment Archiver::take_base(const std::function<bool()>& interrupted, const std::
 }
 
 void Archiver::prune_old() {
-  const Pruned pruned = prune(*store_, time_ago(options_.keep.value()), false);
+  const Pruned pruned = prune(*store_, time_surely_ago(*store_, options_.keep.value()), false);
   if (pruned.objects != 0)
     options_.log(
         concat("pruned ", pruned.objects, " objects of ", cli::size_text(static_cast<double>(pruned.bytes))));

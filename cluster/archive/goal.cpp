@@ -1,5 +1,6 @@
 #include "archive/goal.h"
 
+#include "archive/clocks.h"
 #include "archive/histories.h"
 #include "formats/bytes.h"
 #include "formats/points.h"
@@ -257,7 +258,16 @@ Found find_goal(Catalog& catalog, const Goal& goal) {
   }
   if (found.empty()) fail_unreachable(catalog, goal, std::nullopt);
   if (found.size() > 1) drop_second_names(catalog, found);
-  if (found.size() == 1) return {found.begin()->first, found.begin()->second};
+  if (found.size() == 1) {
+    const auto [commit, landmark] = *found.begin();
+    if (goal.kind != Kind::time || !is_in_doubt(catalog.store(), goal.value, commit.number, landmark.time))
+      return {commit, landmark};
+    fail(Errc::invalid_argument, catalog.store().place(), describe(goal),
+         " is ambiguous, since a clock was set back or forward across it; give a point instead. The last "
+         "commit "
+         "that is dated before it is ",
+         cli::point_text(landmark.point), " of ", time_text(landmark.time));
+  }
   std::string points;
   for (const auto& [commit, landmark] : found)
     points += concat(points.empty() ? "" : ", or ", cli::point_text(landmark.point), " of ",

@@ -79,6 +79,7 @@ void LogStreamer::run_round(RecordTime base_time, bool insists) {
   if (!admitted_ || !has_name()) {
     admitted_.reset();
     noted_.clear();
+    clock_notes_.forget();
     admitted_ = admit(store_, pager_);
     if (!has_name()) put_name(store_, *admitted_, pager_);
     if (has_end_) doubt_base();
@@ -89,6 +90,7 @@ void LogStreamer::run_round(RecordTime base_time, bool insists) {
   round_began_ = platform::now();
   const std::optional<Error> is_cut_off = caught([&] { reach.time = await_all_commits(pager_); }, Errc::busy);
   tap_.refresh();
+  note_clock(insists);
   heed(stored);
   if (!has_end_) {
     if (is_cut_off) throw Error(*is_cut_off);
@@ -128,6 +130,13 @@ void LogStreamer::note(const std::string& name) {
   if (noted_.contains(name)) return;
   put_object(store_, name, {});
   noted_.insert(name);
+}
+
+void LogStreamer::note_clock(bool insists) {
+  ClockName reading = read_clock();
+  if (!follows_another_clock(pager_)) reading.commit = tap_.confirmed().commit;
+  unrecorded("the log matters more, and the next note shows the step too",
+             [&] { clock_notes_.note(reading, insists); });
 }
 
 void LogStreamer::doubt_base() {

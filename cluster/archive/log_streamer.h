@@ -6,6 +6,7 @@
 
 #include <set>
 
+#include "archive/clocks.h"
 #include "archive/histories.h"
 
 namespace wharf::archive {
@@ -49,6 +50,7 @@ class LogStreamer {
 
  private:
   void note(const std::string& name);
+  void note_clock(bool insists);
   void doubt_base();
   void heed(const std::optional<Head>& stored);
   void go_on_from(const Head& stored);
@@ -63,6 +65,7 @@ class LogStreamer {
   platform::Nanos interval_;
   FindYield find_yield_;
   replica::Tap tap_{pager_};
+  ClockNotes clock_notes_{store_};
   LogWriter writer_{pager_.log().region().page_bytes()};
   std::optional<DatabaseName> admitted_;
   std::set<std::string> noted_;  // since then

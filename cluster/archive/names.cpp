@@ -56,6 +56,10 @@ std::string YieldName::text() const {
   return fmt::format("{}/{}", folder, words_of(*this));
 }
 
+std::string ClockName::text() const {
+  return fmt::format("{}/{}", folder, words_of(*this));
+}
+
 std::string PartialName::text() const {
   return fmt::format(".{}.partial", words_of(*this));
 }
@@ -82,6 +86,7 @@ template std::optional<OwnHeadName> parse(std::string_view text);
 template std::optional<DatabaseName> parse(std::string_view text);
 template std::optional<ReignName> parse(std::string_view text);
 template std::optional<YieldName> parse(std::string_view text);
+template std::optional<ClockName> parse(std::string_view text);
 template std::optional<PartialName> parse(std::string_view text);
 
 }  // namespace wharf::archive

@@ -131,6 +131,18 @@ struct YieldName {
   std::string text() const;
 };
 
+// One look at a host's clocks, in milliseconds.
+struct ClockName {
+  uint64_t steady = 0;  // the archive's own time, which no step of a clock moves
+  uint64_t boot = 0;
+  uint64_t uptime = 0;
+  RecordTime time = 0;
+  CommitNumber commit = 0;  // the last, or 0 if another host dates the commits
+
+  static constexpr const char* folder = "clock";
+  std::string text() const;
+};
+
 // A file that is being written, in any folder. Its text has no folder.
 struct PartialName {
   RecordTime time = 0;

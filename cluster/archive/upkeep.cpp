@@ -151,8 +151,7 @@ class Pruner {
   // Without the commits that show this, it would answer for their times.
   bool is_dated_too_early(const Moment& commit) {
     return commit.time != 0 &&
-           earlier_commit_dated_in(catalog_, id_of(commit), {commit.time + clock_error_max, since_})
-               .has_value();
+           earlier_commit_dated_in(catalog_, id_of(commit), {commit.time, since_}).has_value();
   }
 
   void keep_way_to(CommitId last) {
@@ -310,11 +309,6 @@ Catalog verify(Store& store, const OnProgress& on_progress) {
     find_damaged(catalog.emplace(store), suspects, on_progress);
   check_small_objects(*catalog);
   return std::move(*catalog);
-}
-
-RecordTime time_ago(std::chrono::milliseconds age) {
-  const RecordTime now = record_time_now();
-  return now - std::min<RecordTime>(now, age.count());
 }
 
 Pruned prune(Store& store, RecordTime since, bool is_dry_run) {

@@ -16,8 +16,6 @@ struct Pruned {
   uint64_t histories = 0;     // that stay since each could be the latest
 };
 
-RecordTime time_ago(std::chrono::milliseconds age);
-
 // Leaves every moment from `since` on as restorable as it was, and in any case each commit that "the latest" could mean.
 Pruned prune(Store& store, RecordTime since, bool is_dry_run);
 

@@ -3,6 +3,7 @@
 #include <malloc.h>
 
 #include "api/state.h"
+#include "archive/clocks.h"
 #include "archive/histories.h"
 #include "archive/reports.h"
 #include "archive/restore.h"
@@ -74,11 +75,12 @@ int list_contents(const Given& given, bool verifies) {
 }
 
 void prune_archive(const Given& given) {
-  const RecordTime since =
-      given.since.empty() ? time_ago(given.keep) : cli::parse_time(given.since).time_since_epoch().count();
+  const std::unique_ptr<Store> store = open_store(given.store);
+  const RecordTime since = given.since.empty() ? time_surely_ago(*store, given.keep)
+                                               : cli::parse_time(given.since).time_since_epoch().count();
   if (since > record_time_now())
     fail(Errc::invalid_argument, given.since, "is yet to come, so nothing was pruned");
-  const Pruned pruned = prune(*open_store(given.store), since, given.is_dry_run);
+  const Pruned pruned = prune(*store, since, given.is_dry_run);
   cli::report_done(fmt::format(
       "{} {} objects of {}{}{}\n", given.is_dry_run ? "would remove" : "removed", pruned.objects,
       cli::size_text(static_cast<double>(pruned.bytes)),

@@ -16,6 +16,4 @@
 
 **Cost.** After a clock was far ahead, its objects stay for one period, where they used to go at once.
 
-**Left.** A leap forward looks like a time with no archiver. So a clock that is ahead prunes early, as does one that is first set far back and then partly forward.
-A commit that is dated too early, but still after its parent, cannot be told from a true one after a clock that had jumped ahead.
-The script is `archive/clock-that-is-ahead-prunes-early`.
+**Later.** A leap forward is [told from a time with no archiver](clock-that-was-ahead-pruned-early.md) by the uptime.

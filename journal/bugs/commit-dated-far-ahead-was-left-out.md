@@ -12,5 +12,4 @@
 
 **Cost.** The sound times between the parent and the misdated commit are refused too.
 
-**Left.** A clock that was ahead by less than a day still has this effect, as any step back has: see `archive/time-that-came-twice-gives-the-first`.
-So does a larger error, once the true time has come within a day of the wrong date with no further commit.
+**Later.** Smaller errors are refused as [any step back is](time-after-a-step-back-gave-the-first-reading.md).

@@ -12,5 +12,8 @@
 
 **Cost.** Those objects stay until a base with a sound date has left the period.
 
-**Left.** An error of under a day still does this, in 0.7.1 too: `archive/pruned-time-after-a-small-step-gives-later-rows`. No fix was tried for that.
-By reading, a clock that stays behind for longer than the period still prunes that evidence.
+## An error of under a day
+
+**Fix.** Pruning keeps the base before for an error of any size. If the clock stays behind for longer than the period, the [noted step](time-after-a-step-back-gave-the-first-reading.md) still refuses the times that it skips when it is put right.
+
+**Test.** `ClockThatIsBehind.ByAnHourStillShowsAfterAPruning`, seen to fail without the fix. That fixture had dated its base a second before its own first commit, by accident, and now gives both one time. No expectation changed.

@@ -1,14 +1,23 @@
-# Open: a time just after the clock has stepped back gives only its first reading
+# A time just after the clock had stepped back gave only its first reading
 
 **Found by** a tester, which is a model, on release 0.7.1.
 
-**How it shows.** The clock stepped back 5 s, and the next commit came 2 s later. A restore to a time in between was not refused, and lacked a commit that had returned.
+**How it showed.** The clock stepped back 5 s, and the next commit came 2 s later. A restore to a time in between was not refused, and lacked a commit that had returned.
 
 **Cause.** The last commit before the step answers only from its own time on.
 
 **What failed.** In ec9320b5, an archiver that saw the fall dated that commit anew, by the time that the clock had fallen to. That cured the script, and was undone.
 The next tester set the clock an hour back for one idle second. The commit then claimed the whole hour, so a restore to a pruned time gave later rows, and sound times were refused.
 
-**Left to try.** Keep the true time beside the lowered one, and store the second reading only as far as the clock really ran. That still misses times that came again while no archiver ran.
+**Fix.** No date is changed. Archivers store readings of the date and the uptime, which show each step of over a second. A restore refuses a time that really came again, if its commit was no longer the last by then.
+That also covers the times after a commit that was dated ahead. It refuses a time that a step forward skipped, if its commit may have been dated that much too early.
 
-**Scripts.** `archive/time-that-came-twice-gives-the-first` and `archive/time-that-came-twice-unseen-gives-the-first`.
+**Tests.** `NotedClock.Puts*`, and `NotedByAnArchiver.AStepBack*`, which was seen to fail without the fix. The tester's script with the idle second still passes.
+
+**Cost.** A step puts at most twice its own size in doubt. A paused virtual machine looks like a step forward, so the times of its pause can be refused.
+
+**Left.** Readings show nothing of a step across a restart, or of one that is taken back before an archiver runs. The dates are then just those of a right clock, so no restore could tell.
+If no archiver ran, they show a step's size but not its moment. It is taken to be recent, since otherwise a correction of seconds would put a whole day without an archiver in doubt.
+A cure would need the uptime in each record of the log, which is a new format.
+
+**Scripts.** `archive/time-that-came-twice-unseen-gives-the-first` and `archive/commit-dated-early-unseen-gives-later-rows`.

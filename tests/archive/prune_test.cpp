@@ -136,16 +136,22 @@ class ClockThatIsBehind : public Archive {
     write();
     take_base();
     store_ = open_store({place_});
-    BaseName base = Catalog(*store_).bases().front().name;
-    const std::string manifest = get_object(*store_, base.text());
-    last_ = base.moment();
+    first_base_ = Catalog(*store_).bases().front().name;
+    last_ = first_base_.moment();
+    wrong_time_ = last_.time;
+    true_time_ = wrong_time_ + 30 * day;
     serial_ = read_head(*store_).value().serial;
     for (const RecordTime time : {true_time_, true_time_ + 10, wrong_time_}) commit_at(time);
+    put_base();
+    commit_at(wrong_time_ + 10);
+  }
+
+  void put_base() {
+    BaseName base = first_base_;
     base.serial = serial_;
     base.commit = id_of(last_);
-    base.times = {wrong_time_, wrong_time_};
-    put_object(*store_, base.text(), manifest);
-    commit_at(wrong_time_ + 10);
+    base.times = {last_.time, last_.time};
+    put_object(*store_, base.text(), get_object(*store_, first_base_.text()));
   }
 
   void commit_at(RecordTime time) {
@@ -157,8 +163,9 @@ class ClockThatIsBehind : public Archive {
   }
 
   static constexpr RecordTime day = 24 * 3600 * 1000;
-  const RecordTime wrong_time_ = record_time_now() - 1000, true_time_ = wrong_time_ + 30 * day;
+  RecordTime wrong_time_ = 0, true_time_ = 0;
   std::unique_ptr<Store> store_;
+  BaseName first_base_;
   Moment last_;
   uint64_t serial_ = 0;
 };
@@ -189,6 +196,18 @@ TEST_F(ClockThatIsBehind, StillShowsAfterAPruning) {
   prune(*store_, true_time_ + day, false);
   Catalog catalog(*store_);
   EXPECT_THROW(find_goal(catalog, {Goal::Kind::time, true_time_ + 5}), Error);
+}
+
+TEST_F(ClockThatIsBehind, ByAnHourStillShowsAfterAPruning) {
+  const RecordTime start = wrong_time_ + 100 * day, hour = day / 24;
+  commit_at(start - day);
+  put_base();
+  for (const RecordTime time : {start, start + 10, start - hour}) commit_at(time);
+  put_base();
+  commit_at(start + 2 * day);
+  prune(*store_, start + day, false);
+  Catalog catalog(*store_);
+  EXPECT_THROW(find_goal(catalog, {Goal::Kind::time, start + 5}), Error);
 }
 
 TEST_F(ClockThatIsBehind, LetsNoParentAnswerAloneIfItsChildMayBeDatedFarTooLate) {

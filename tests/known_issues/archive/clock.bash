@@ -1,17 +1,23 @@
-# An archiver whose clock is wrong.
+# Programs whose clock is wrong. CONTROL=1 keeps it right.
 fake=$(echo /usr/lib/*/faketime/libfaketimeMT.so.1)
 [[ -f $fake ]] || cannot "install faketime"
+on=(env LD_PRELOAD="$fake" FAKETIME_TIMESTAMP_FILE="${work:?}/clock" FAKETIME_NO_CACHE=1 DONT_FAKE_MONOTONIC=1 NO_FAKE_STAT=1)
 
-# Usage: archive_puts OFFSET VALUE...
-archive_puts() {
-  local clock=(env LD_PRELOAD="$fake" FAKETIME="$1" DONT_FAKE_MONOTONIC=1 NO_FAKE_STAT=1) value
-  [[ ${CONTROL:-} == 1 ]] && clock=(env)
-  "${clock[@]}" "${wharf:?}-relay" db --archive ar --archive-keep 7d --archive-every 0.2s 2>>relay.said &
-  sleep 1.5
-  for value in "${@:2}"; do
-    "${clock[@]}" "$wharf" put db t k "$value" || cannot "a put failed"
-    sleep 0.6
-  done
-  kill $!
-  wait
+clock() { echo "$1" >new; mv new clock; sleep 0.7; }
+wrong_clock() { [[ ${CONTROL:-} == 1 ]] || clock "$1"; }
+now() { "${on[@]}" date +@%s.%3N; sleep 0.3; }
+put() { "${on[@]}" "${wharf:?}" put db t k "$1" || cannot "a put failed"; sleep 0.6; }
+start_archiver() { "${on[@]}" "$wharf-relay" db --archive ar --archive-every 0.2s 2>>relay.said & sleep 1; }
+stop_archiver() { kill $!; wait; }
+
+# Usage: expect_wanted TIME IF-REFUSED. The latter is `right` or `wrong`.
+expect_wanted() {
+  "$wharf" restore out --archive ar --until "$1" >said 2>&1 || "$2" "$(<said)"
+  local got
+  got=$("$wharf" get out t k)
+  [[ $got == wanted ]] && right "it has the rows"
+  wrong "it gave '$got', not 'wanted'"
 }
+
+clock +0
+put first

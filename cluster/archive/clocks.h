@@ -1,0 +1,35 @@
+// What archivers have seen of their hosts' clocks. Within one boot, the uptime shows each step of the date, and its size.
+// docs/internals/archive-format.md has the rules.
+#pragma once
+
+#include <chrono>
+
+#include "archive/objects.h"
+
+namespace wharf::archive {
+
+// This host's, with no commit, and with no steady time yet.
+ClockName read_clock();
+
+// Keeps one archiver's readings in the archive.
+class ClockNotes {
+ public:
+  explicit ClockNotes(Store& store) : store_(store) {}
+
+  // It stores the first reading, one each hour, those on both sides of a step, and any on which the caller `insists`.
+  void note(const ClockName& reading, bool insists);
+  void forget() { before_.reset(); }  // since the place may have been emptied
+
+ private:
+  Store& store_;
+  std::optional<ClockName> before_;
+  uint64_t stored_at_ = 0;  // by the uptime
+};
+
+// A time such that all that is dated before it is really `age` old, though a clock has leapt forward meanwhile.
+RecordTime time_surely_ago(Store& store, std::chrono::milliseconds age, const ClockName& now = read_clock());
+
+// Whether a step of a writer's clock leaves it open that `commit`, which the dates make the last before `time`, was that.
+bool is_in_doubt(Store& store, RecordTime time, CommitNumber commit, RecordTime commits_time);
+
+}  // namespace wharf::archive

@@ -1,0 +1,193 @@
+#include "archive/clocks.h"
+
+#include "archive/catalog.h"
+#include "fixture.h"
+
+namespace wharf::archive::test {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr int64_t second = 1000, hour = 3600 * second, day = 24 * hour;
+
+// A host whose archiver looks at its clocks once a second, or at least each hour.
+class NotedClock : public testing::Test {
+ protected:
+  NotedClock() { look(); }
+
+  void look() { notes_.note(now_, false); }
+  void pass(int64_t span) {
+    now_.uptime += span;
+    now_.time += span;
+    true_time_ += span;
+  }
+  void run_for(int64_t span) {
+    for (; span > 0; span -= hour) {
+      pass(std::min(span, hour));
+      look();
+    }
+  }
+  void step(int64_t span) {
+    now_.time += span;
+    run_for(second);
+  }
+  void restart_after(int64_t span, int64_t leap) {
+    pass(span);
+    now_ = {.boot = now_.boot + 1, .uptime = 10 * second, .time = now_.time + leap, .commit = now_.commit};
+    notes_.forget();
+    look();
+  }
+  ClockName commit() {
+    run_for(second);
+    ++now_.commit;
+    const ClockName made = now_;
+    run_for(second);
+    return made;
+  }
+
+  // How far back a pruning to a week reaches, by the true time.
+  int64_t kept() { return static_cast<int64_t>(true_time_ - time_surely_ago(*store_, 7 * 24h, now_)); }
+  bool is_doubted(RecordTime time, const ClockName& answer) {
+    return is_in_doubt(*store_, time, answer.commit, answer.time);
+  }
+
+  TempDir directory_;
+  std::unique_ptr<Store> store_ = open_store({directory_.file(".")});
+  ClockNotes notes_{*store_};
+  RecordTime true_time_ = 20'000 * day;
+  ClockName now_{.boot = 1, .uptime = hour, .time = true_time_, .commit = 1};
+};
+
+TEST_F(NotedClock, ThatIsRightKeepsJustThePeriodInFewObjects) {
+  run_for(day);
+  restart_after(hour, 0);
+  run_for(day);
+  pass(10 * day);
+  EXPECT_EQ(kept(), 7 * day);
+  EXPECT_EQ(store_->list(ClockName::folder).size(), 4U);
+}
+
+TEST_F(NotedClock, ThatLeapsAheadPrunesNothingOfThePeriod) {
+  step(30 * day);
+  EXPECT_THAT(kept(), testing::AllOf(testing::Ge(7 * day), testing::Le(8 * day)));
+  pass(9 * day);
+  EXPECT_EQ(kept(), 7 * day - 30 * day);  // all that is left has the wrong dates
+}
+
+TEST_F(NotedClock, ThatStartsAheadPrunesNothingOfThePeriod) {
+  restart_after(0, 30 * day);
+  EXPECT_EQ(kept(), 7 * day);
+}
+
+TEST_F(NotedClock, ThatIsSetFarBackAndPartlyForwardKeepsWhatItDatedMeanwhile) {
+  step(-30 * day);
+  const ClockName misdated = commit();
+  step(20 * day);
+  EXPECT_LT(time_surely_ago(*store_, 7 * 24h, now_), misdated.time);
+}
+
+TEST_F(NotedClock, ThatIsAheadOfTheArchiversPrunesNothingOfThePeriod) {
+  now_ = {.boot = 7, .uptime = 50 * day, .time = now_.time + 30 * day};
+  EXPECT_EQ(kept(), 7 * day);
+}
+
+TEST_F(NotedClock, GivesWayToTheHeadOfAnArchiverThatNotesNothing) {
+  pass(30 * day);
+  put_object(*store_, head_name, bytes_of(Head{.reach = {now_.time}}));
+  ++now_.boot;
+  EXPECT_EQ(kept(), 7 * day);
+  store_->remove({store_->list(ClockName::folder).at(0).name});
+  now_.time += 30 * day;
+  EXPECT_EQ(kept(), 7 * day);
+}
+
+TEST_F(NotedClock, PutsOnlyTheTimesThatCameAgainInDoubt) {
+  const ClockName good = commit();
+  run_for(2 * hour);
+  const ClockName last = commit();
+  step(-hour);
+  run_for(5 * second);
+  const RecordTime again = now_.time;
+  step(hour);
+  EXPECT_TRUE(is_doubted(again, good));
+  EXPECT_FALSE(is_doubted(again - 10 * second, good));
+  EXPECT_FALSE(is_doubted(again + 10 * second, good));
+  EXPECT_FALSE(is_doubted(last.time + second, last));
+}
+
+TEST_F(NotedClock, PutsTheParentOfACommitThatWasDatedAheadInDoubt) {
+  const ClockName parent = commit();
+  run_for(hour);
+  step(hour);
+  commit();
+  step(-hour);
+  EXPECT_TRUE(is_doubted(now_.time + second, parent));
+  EXPECT_FALSE(is_doubted(parent.time + second, parent));
+}
+
+TEST_F(NotedClock, PutsTheSkippedTimesOfACommitThatWasDatedEarlyInDoubt) {
+  restart_after(day, -hour);
+  const ClockName early = commit();
+  step(hour);
+  EXPECT_TRUE(is_doubted(now_.time - hour / 2, early));
+  EXPECT_FALSE(is_doubted(now_.time + second, early));
+}
+
+TEST_F(NotedClock, PutsNothingInDoubtByAnIdleLeapThatIsTakenBack) {
+  const ClockName last = commit();
+  step(hour);
+  step(-hour);
+  EXPECT_FALSE(is_doubted(now_.time + hour / 2, last));
+}
+
+TEST_F(NotedClock, ThatIsCorrectedALittleWithNoArchiverPutsLittleInDoubt) {
+  const ClockName first = commit();
+  now_.commit += 1000;
+  pass(day);
+  notes_.forget();
+  step(-3 * second);
+  EXPECT_TRUE(is_doubted(now_.time, first));
+  EXPECT_FALSE(is_doubted(now_.time - 4 * second, first));
+  run_for(hour);
+  step(-second);
+  EXPECT_FALSE(is_doubted(now_.time, first));
+}
+
+class NotedByAnArchiver : public Archive {
+ protected:
+  NotedByAnArchiver() {
+    write();
+    take_base();
+    first_.emplace(write());
+    write();
+    take_base();
+    store_ = open_store({place_});
+    reading_ = names_in<ClockName>(*store_).back();
+  }
+
+  std::optional<State> first_;
+  std::unique_ptr<Store> store_;
+  ClockName reading_;
+};
+
+TEST_F(NotedByAnArchiver, AClockThatWasBehindHoldsUpPruningButForThatToNothing) {
+  reading_.time -= day;
+  reading_.steady += hour;
+  put_object(*store_, reading_.text(), {});
+  expect_command({"archive", "prune", place_, "--keep", "1ms"}, 0, "removed 0 objects");
+  expect_command({"archive", "prune", place_, "--keep", "0s"}, 0);
+  EXPECT_EQ(files_in("base").size(), 1U);
+}
+
+TEST_F(NotedByAnArchiver, AStepBackRefusesATimeThatHasNoCommitOfItsOwn) {
+  const State& first = first_.value();
+  expect_restores(first);
+  ++reading_.uptime;
+  reading_.time -= hour;
+  put_object(*store_, reading_.text(), {});
+  expect_command(restoring(first.time), 2, "a clock was set back");
+  expect_restores(first.point, first);
+}
+
+}  // namespace
+}  // namespace wharf::archive::test
