@@ -64,7 +64,7 @@ Each was seen before its fix: 6 at the command line, and the others in their tes
 | 1 | **A paused process kept others out.** Every open leaves a request in a paused member's socket, which holds 513 under systemd. Each carried its reply socket twice, to say that it had room for the alarm. That made 1,026 descriptors in flight, against the usual limit of 1,024. No running member of that user could then answer, so another user's open gave `busy`. Root is exempt, and the kernel's own queue holds 11, so no test had met it | a request carries one descriptor, and a byte says how many it has room for. 0.5.0 is still refused with the message about layouts |
 | 2 | **A silent name server stopped the relay's loop**, which carries every commit of a quorum, if etcd was given by name. libcurl waits for its look-up whenever a transfer ends early: a request with a timeout of 0.2 s took 20 s. The manual says so only under `QUICK_EXIT` | Wharf looks the name up on a thread, gives libcurl the last answer, and forbids it to look for itself. `QUICK_EXIT` was not tried: it would leave a thread behind for each attempt, and never use a slow answer |
 | 3 | An expired token, a wrong clock, a new bucket's redirect, or a credentials file that was empty while it was renewed, failed a request at once. That ends a restore, or an archiver that is starting | those are tried again, and the last credentials serve meanwhile. A redirect's message names the right endpoint |
-| 4 | The names of a new key file and of the relay's folder were not synced, nor were removals from that folder. A key file that could not be written stayed, and the next `init` advised using it | they are synced, and that file is removed. The tests watch the calls; no power was cut |
+| 4 | The names of a new key file and of the relay's folder were not synced, nor were removals from that folder. A key file that could not be written stayed, and the next `init` advised using it | they are synced, and that file is removed. The tests watch the calls, and look at what a power cut would leave |
 | 5 | A program under `wharf cluster run` ignored `SIGPIPE` and `SIGXFSZ` | it gets the defaults |
 | 6 | **A wrong answer.** After `PRAGMA encoding='UTF-16'`, `wharf sql` found no row by its key, and printed UTF-16 | the encoding is fixed before the user's statements, and SQLite then ignores the pragma |
 

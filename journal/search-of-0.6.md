@@ -50,7 +50,7 @@ at 33 ms each, and **23 failed**. So the answer to the question is yes. No run l
 | seeds | what failed, and why | what was done |
 |---|---|---|
 | 2023442158 | [A recovery forgot that its database was a node](bugs/a-recovery-that-replays-nothing-forgets.md) | Fixed, replayed, and planted |
-| 2018203830, 2019435309, 2037115726 | One copy of the log had rotted, and two reads of the other failed. That open gave `corrupt`, which advises a salvage | It gives `io`. Replayed; it has no test of its own |
+| 2018203830, 2019435309, 2037115726 | One copy of the log had rotted, and two reads of the other failed. That open gave `corrupt`, which advises a salvage | It gives `io`. Replayed; it [later got a test](weakened-checks.md#guards-that-were-taken-out) |
 | 2011205216, 2046230583 | With 16 pages to a commit, a large transaction's last commit pushed out so many of the feed's volumes that it overflowed in every round | That commit may now be stretched. Both seeds pass, though the second leaves its old path early; it has no test of its own |
 | 2002328100, 2016036327, 2018446679 | A write failed while a standby installed a copy, and only a restart of its relay tried again. With a second empty host, nobody was elected | The relay tries again during an election. `Copies.AreInstalledWithNoPrimaryIfTheFirstAttemptFailed` tests the installation. Nothing tests the election after it. I read the first of these seeds only far enough to see the same state |
 | 2022008200 | `Freshness::at_least` gave `io` for a lost ticket, since a second look no longer knew that it was lost | The first answer stands. It has no exact replay, and no test of its own |

@@ -63,9 +63,6 @@ These come from reading, unless a row says more. The judges of T2 to T4 are not 
 | T22 | Guards whose removal the simulator does not catch | Nothing was loosened. [Ordinary tests catch their removal](#guards-that-were-taken-out) |
 | T24 | Tests that format 3 removed | Weaker, with a cause; only their names were compared. Most concern `-shm` or the guesses at copies, which are gone, or have a successor. That a dying handle holds up a newcomer is a real loss, which the successor states |
 | T25 | Bounds that were widened | The log's bounds doubled with its copies, which is as strict. The longer timeout still requires `busy`. The sizes after `compact` are weaker, with a cause: they subtract the engine's own figure for the spare. `UnusualHost.AClosedDatabaseOfOneRow…` bounds that for a small file |
-| T30 | A large transaction's last commit may be stretched | **Open: no test.** The checker tried seven workloads in which that commit pushes out the whole feed, and all passed without the fix |
-| T33 | Naps in a crowd | **Open: no test.** They change only speed. The checkpoint's turn [has a test](#guards-that-were-taken-out) |
-| T34 | Syncs whose tests only watch the calls | **Open** for the key file and the relay's folder. The tests would notice a missing call, but they cut no power |
 | T36 | The released engine was not the one that was searched | **Open.** The search below is far too small to settle that, and the engine has changed since |
 
 ## Guards that were taken out
@@ -85,6 +82,15 @@ For 0.7.1 a model took each of these out of the code, and saw its test fail. Thr
 | T35 | A standby that catches up gets only its share of a step | New: `Leader.GivesAStandbyThatIsFarBehindOnlyItsShareOfEachStep`. The relay's limit on the time for reading one link still has none |
 
 One of T22's guards was not taken out. An undo now becomes a copy in one record, so no guard stands between them.
+
+For 0.7.3 another model wrote these, and saw each fail with its guard taken out. They have had no second reader.
+
+| row | guard | test |
+|---|---|---|
+| T30 | A large transaction's last commit may be stretched | `FeedWithSmallSegments.LetsALargeTransactionPushOutManyVolumes`. A feed has few volumes unless its limit keeps rising, so 5,000 seeds of the focus `feed` pass without the guard |
+| T33 | A crowd's waiters look less often | `LargeCrowd.GivesItsFlusherLongerTheMoreAreWaiting` and `NapsLongerWhileAnotherZeroesTheLog` |
+| T33 | They keep less memory | `LargeCrowd.KeepsNoBufferAfterTakingOverALongFlush`. The longer time between starts of a sweeping thread still has **no test**, and that these cure the collapse of 4,000 workers is still not proved |
+| T34 | The syncs of the key file and the relay's folder | The three `PowerCut` tests, which mount a copy of a live ext4's image. The key's two syncs were taken out together, since there either one stores the name |
 
 ## The second reading
 

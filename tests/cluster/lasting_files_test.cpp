@@ -1,4 +1,6 @@
 // A file's name outlasts a power cut only once its directory has been synced.
+#include <sched.h>
+#include <sys/mount.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 
@@ -69,6 +71,58 @@ TEST_F(LastingFiles, ARelaysFolderIsSyncedWithItsNameAndAfterARemoval) {
   EXPECT_THAT(synced_by([&] { EXPECT_TRUE(home.try_lock()); }), ElementsAre(folder_));
   home.replace("etcd", "text");
   EXPECT_THAT(synced_by([&] { home.remove("etcd"); }), ElementsAre(home.directory()));
+}
+
+// A copy of a mounted disk's image is what a power cut would leave. The journal is written only when a sync asks for it.
+class PowerCut : public LastingFiles {
+ protected:
+  static bool runs(const std::string& command) { return std::system(command.c_str()) == 0; }
+
+  bool mount_disk() const {
+    return unshare(CLONE_NEWNS) == 0 && mount("", "/", "", MS_REC | MS_PRIVATE, nullptr) == 0 &&
+           chdir(folder_.c_str()) == 0 &&
+           runs(
+               "mkdir -p disk left && mkfs.ext4 -qF image 16M >/dev/null && mount -o loop,commit=600 image "
+               "disk");
+  }
+
+  // `work` changes disk/, and `is_kept` looks at left/.
+  void expect_to_outlast_cut(const std::function<void()>& work, const std::function<bool()>& is_kept) const {
+    const auto holds_in_child = [](const std::function<bool()>& test) {
+      wharf::test::Process child([&] { _exit(test() ? 0 : 1); });
+      child.join();
+      return child.has_succeeded();
+    };
+    if (!holds_in_child([&] { return mount_disk() && runs("umount disk && rm image"); }))
+      GTEST_SKIP() << "ext4 cannot be mounted here";
+    EXPECT_TRUE(holds_in_child([&] {
+      if (!mount_disk()) return false;
+      work();
+      return runs("cp image copy && mount -o loop copy left") && is_kept();
+    }));
+  }
+};
+
+TEST_F(PowerCut, LeavesANewKeyFileWhole) {
+  expect_to_outlast_cut([] { create_key_file("disk/key"); }, [] { return runs("cmp disk/key left/key"); });
+}
+
+TEST_F(PowerCut, LeavesARelaysNewFolder) {
+  expect_to_outlast_cut([] { std::ignore = Home("disk/db").try_lock(); },
+                        [] { return fs::is_directory(Home("left/db").directory()); });
+}
+
+TEST_F(PowerCut, BringsBackNoFileThatARelayRemoved) {
+  const auto work = [] {
+    Home home("disk/db");
+    std::ignore = home.try_lock();
+    for (const char* name : {"kept", "removed"}) home.replace(name, "text");
+    home.remove("removed");
+  };
+  expect_to_outlast_cut(work, [] {
+    const std::string folder = Home("left/db").directory();
+    return fs::exists(folder + "/kept") && !fs::exists(folder + "/removed");
+  });
 }
 
 }  // namespace

@@ -310,6 +310,27 @@ TEST_F(TinyFeed, StaysWithinItsSizeAndTellsAConsumerThatFellBehind) {
   EXPECT_LE((report.pages - report.free_pages) * report.page_bytes, small_feed_bytes * 5 / 4);
 }
 
+// A feed whose limit keeps rising gets many volumes. To drop them all changes more than the 16 pages of a commit.
+TEST(FeedWithSmallSegments, LetsALargeTransactionPushOutManyVolumes) {
+  const TempDir dir;
+  Database database =
+      Database::open(dir.file(), {.geometry = {.page_bytes = 512, .segment_bytes = 16 << 10}});
+  uint64_t keep_bytes = 128 << 10;
+  for (; keep_bytes < 1 << 20; keep_bytes += keep_bytes / 16) {
+    enable_feed(database, {}, {.detail = FeedDetail::values, .keep_bytes = keep_bytes});
+    put_rows(database, "t", {{"short", patterned(600, 0)}});
+    put_rows(database, "t", {{"long", patterned(keep_bytes / 16, 0)}});
+  }
+  Feed feed = database.feed(database.snapshot().point());
+  const Rows rows = numbered_rows(keep_bytes * 3 / 4 / 1000, 1000);
+  put_rows(database, "large", rows);
+  EXPECT_TRUE(contents_of(database.snapshot()).at("large") == rows);
+  Contents copy;
+  replay(feed, copy);
+  EXPECT_TRUE(copy.at("large") == rows);
+  expect_sound(database);
+}
+
 TEST_F(TinyFeed, ACommitThatItCannotHoldExpiresAllBeforeIt) {
   follow({.keep_bytes = small_feed_bytes});
   put_rows(db(), "t", numbered_rows(3000, 200));

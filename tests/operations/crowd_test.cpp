@@ -1,0 +1,70 @@
+// A large crowd's waiters look less often, and keep less memory. Only the least length of a wait is checked, which load cannot spoil.
+#include <deque>
+
+#include "log/traffic.h"
+#include "operations/fixture.h"
+#include "support/heap.h"
+#include "support/pager_of.h"
+
+namespace wharf::test {
+namespace {
+
+class LargeCrowd : public testing::Test {
+ protected:
+  static constexpr uint32_t members = 4000;
+
+  LargeCrowd() {
+    put_rows(database_, "t", {{"k", "v"}});
+    while (region_.slot_count() < members) slots_.emplace_back(region_);
+  }
+
+  TempDir dir_;
+  Database database_ = Database::open(dir_.file());
+  const Region& region_ = pager_of(database_).log().region();
+  std::deque<OwnSlot> slots_;
+};
+
+TEST_F(LargeCrowd, GivesItsFlusherLongerTheMoreAreWaiting) {
+  const std::unique_ptr<Child> flusher = stop_child_at("flush.before_write", [&] {
+    put_rows(Database::open(dir_.file()), "t", {{"a", ""}});
+  });
+  for (uint32_t waiter = 0; waiter < members; ++waiter) Traffic(region_->flush.traffic).arrive();
+  const platform::Nanos began = platform::now();
+  put_rows(database_, "t", {{"b", ""}});
+  EXPECT_GE(platform::now() - began, members * 25 * platform::microsecond);
+}
+
+TEST_F(LargeCrowd, NapsLongerWhileAnotherZeroesTheLog) {
+  Child waiter([&] {
+    Database database = Database::open(dir_.file());
+    Pager& pager = pager_of(database);
+    const Region& region = pager.log().region();
+    Block& block =
+        region->segments.blocks[pager.log().segments().find(generation_of(pager.durable())).value()];
+    while (!block.keeper.compare_exchange({block.keeper.load().key, 0}, {UINT32_MAX, region.incarnation()}))
+      continue;
+    block.zeroed.store(0);
+    instrumented::on_step([&](std::string_view step) {
+      thread_local platform::Nanos first_look = 0;
+      if (step != "segments.waits_for_zeros") return;
+      if (first_look != 0) _exit(platform::now() - first_look >= members * platform::microsecond ? 0 : 1);
+      first_look = platform::now();
+    });
+    put_rows(database, "t", {{"k", "w"}});
+    _exit(2);
+  });
+  EXPECT_TRUE(waiter.succeeds());
+}
+
+TEST_F(LargeCrowd, KeepsNoBufferAfterTakingOverALongFlush) {
+  constexpr int64_t flush_bytes = 400'000;
+  const std::unique_ptr<Child> flusher = stop_child_at("flush.before_write", [&] {
+    put_rows(Database::open(dir_.file()), "other", numbered_rows(flush_bytes / 1000, 1000));
+  });
+  const int64_t before = heap_bytes();
+  put_rows(database_, "t", {{"k", "w"}});
+  EXPECT_LT(heap_bytes() - before, flush_bytes / 2);
+}
+
+}  // namespace
+}  // namespace wharf::test
