@@ -20,7 +20,7 @@ Asking for the new bytes would take any damage for a copy. The digest covers the
 **What failed.** In the first build, one zeroed sector stopped every table if it was the sample's and had been new. Zeros now count only in two sectors together.
 
 **Cost.** One more cached read for each flush and each write of a piece, and as a rule one read for each piece, which may go to the disk. Neither was timed.
-Damage that zeroes the sample's sector and the next stops the session until every handle has closed.
+Damage that zeroes the sample's sector and the next stops the session until every handle has closed (`admitted/two-zeroed-sectors-stop-commits`). No cure was tried: a copy that lacks a new block has the same zeros, so to pass them over would let that copy through.
 
 **What is left.** A copy passes if it has the newest piece's sampled write and lacks another. Even a copier that reads in order can make one, if it overtakes a piece, or misses only sheets, a lone new sector or an earlier piece.
 The layout that 0.7.1 shares has no room for a sample of every write, and each flush would have to read them all. The script is `admitted/copy-made-out-of-order-passes`.

@@ -11,6 +11,7 @@ To have the checkpoint log its target first was not built: an onlooker cannot kn
 
 **Cost.** Just after a commit, such a snapshot waits for the next record, or about 0.1 s. If nothing is confirmed for 0.5 s it takes the older position, and waits no more until something is.
 That snapshot can still expire, if a checkpoint was under way as the quorum stopped, or overlooks it just as the quorum goes on.
+The script `standbys/onlookers-snapshot-expires-in-a-stall` shows the first. No cure was tried, since to go on waiting would stop local reads for as long as the stall lasts.
 
 ## A moved folder
 

@@ -20,6 +20,7 @@ It then missed a split of its leaf under the new branch. That can happen with an
 **Test.** `WatchedLeaf.IsFollowedThroughASplitAfterItsBranchHasSplit`, which failed in six of its seven cases without the fix.
 The simulator's scenario `watched-splits` catches each half of the fix when it is undone. Without the first a watcher misses a change (`watch_passes_over_split_branch`, seed 47).
 Without the second a watcher gets the very message above (`watch_skips_split_branch`, seed 280). With the fix 1,500 seeds pass.
+The recorded load reports a wait's error as a read's, so that fits the real rounds. Those were not run again, and at 2 in 771 would prove little.
 
 **Cost.** A watch walks its range more often. That was not timed.
 

@@ -26,4 +26,4 @@ Only another host knows better, and only the relay can ask it. An image from aft
 **A standby whose last commit the primary has forgotten.** In one run the primary had that commit, and forgot its epoch on a full disk. In the other the primary's files were put back to just before it, and it forgot the epochs that followed.
 Neither the log nor the history is left to tell them apart, and in the second a copy would overwrite the only disk with a confirmed commit. So the primary refuses, and says that it does not know. Never to forget would stop erases on a full disk.
 
-**`poll` after a failed flush.** The bytes may or may not have reached the disk, and a later flush may succeed or never come. `outcome_unknown` is the true answer then, and the same ticket can be asked about again.
+**`poll` after a failed flush.** The bytes may or may not have reached the disk, and a later flush may succeed or never come. `outcome_unknown` is the true answer then, and the same ticket can be asked about again. The script is `admitted/poll-doubts-a-commit-that-survives`.

@@ -1,0 +1,51 @@
+#!/usr/bin/env bash
+# A quorum's primary confirms a commit, and its relay is paused at once. A user who may only read takes a local snapshot during
+# a checkpoint, and reads after it. Right: the read succeeds. CONTROL=1 waits a second before the pause.
+source "$(dirname "$0")/../lib.sh"
+source "$support/hosts.bash"
+((EUID == 0)) || cannot "it needs root"
+needs cc gcc
+chmod 755 . && umask 022
+cc -shared -fPIC -o stop.so -xc - <<'C' || cannot "the shim does not compile"
+#include <signal.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int fdatasync(int file) {
+  if (unlink("stop-at-sync") == 0) raise(SIGSTOP);
+  return syscall(SYS_fdatasync, file);
+}
+C
+with_hosts <<'END'
+from hosts import *
+import wharf
+a, b, c = everyone = hosts("abc")
+set_up(everyone, etcd=Etcd())
+writer = start([sys.executable, "-c", f"""
+import os, signal, time, wharf
+db = wharf.open("a/db")
+table = db.table("t")
+db.update(lambda txn: txn.put(table, b"k", b"second"))
+time.sleep({CONTROL})
+os.kill({a.relay.pid}, signal.SIGSTOP)
+open("stop-at-sync", "w").close()
+db.checkpoint()"""], "writer.said", env={**os.environ, "LD_PRELOAD": "./stop.so"})
+if not os.WIFSTOPPED(os.waitpid(writer.pid, os.WUNTRACED)[1]):
+    cannot("the checkpoint did not stop")
+os.setgroups([])
+os.setresgid(65534, 65534, 0)
+os.setresuid(65534, 65534, 0)
+try:
+    db = wharf.open("a/db", read_only=True, local_reads=True)
+    table = db.table("t")
+    snapshot = db.snapshot("local")
+finally:
+    os.seteuid(0)
+writer.send_signal(signal.SIGCONT)
+if writer.wait() != 0:
+    cannot("the checkpoint failed")
+try:
+    db.snapshot("local")
+    right(f"it read {snapshot.get(table, b'k')}")
+except wharf.SnapshotExpiredError as error:
+    wrong(str(error))
+END
