@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "common/environment.h"
-
 namespace wharf::lmdb {
 namespace {
 
@@ -36,11 +34,6 @@ Snapshot timely_snapshot(Database& database) {
                                   "others, or set WHARF_LOCAL_READS=1 for reads that may be out of date");
     }
   }
-}
-
-Snapshot snapshot_for_open(Database& database) {
-  return local_reads_from_environment() ? database.snapshot(Freshness::at_least(Ticket()))
-                                        : database.snapshot();
 }
 
 bool is_snapshot_overdue() {

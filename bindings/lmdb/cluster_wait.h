@@ -7,8 +7,6 @@ namespace wharf::lmdb {
 
 // Database::snapshot, which on a host of a cluster gives Errc::busy after Wharf's usual timeout.
 Snapshot timely_snapshot(Database& database);
-// An open shows no row, so with local reads it needs no other host. Otherwise it waits without limit.
-Snapshot snapshot_for_open(Database& database);
 bool is_snapshot_overdue();  // for Options::interrupted
 
 }  // namespace wharf::lmdb

@@ -5,6 +5,7 @@
 #include <cstdio>
 #include <memory>
 
+#include "api/for_bindings.h"
 #include "lmdb/abandoned.h"
 #include "lmdb/cluster_wait.h"
 #include "lmdb/prepare.h"

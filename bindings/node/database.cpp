@@ -1,6 +1,6 @@
 // Opening and closing, commits, and waits.
-#include <algorithm>
-
+#include "api/for_bindings.h"
+#include "c/handles.h"
 #include "node/connection.h"
 
 namespace wharf::node {
@@ -21,14 +21,6 @@ Options options_of(const Call& call, napi_value settings, napi_value label) {
   return options;
 }
 
-bool reads_locally(const Call& call, napi_value settings) {
-  return std::ranges::any_of(call.items(settings), [&](napi_value setting) {
-    const std::vector<napi_value> pair = call.items(setting);
-    return call.name(pair.at(0), "an option's name") == "local_reads" &&
-           call.unsigned_bigint(pair.at(1), "local_reads") != 0;
-  });
-}
-
 // (path, settings, label, receiver)
 napi_value open(const Call& call) {
   const std::string path = call.name(call[0], "the path");
@@ -37,15 +29,14 @@ napi_value open(const Call& call) {
       call.get<napi_ref>(napi_create_reference, call[3], 1),
       [env = call.env](napi_ref ref) { napi_delete_reference(env, ref); });
   const auto handle = std::make_shared<Handle>();
-  const auto work = [path, options, receiver, handle, is_local = reads_locally(call, call[1])]() -> Finish {
+  const auto work = [path, options, receiver, handle]() -> Finish {
     const auto is_abandoned = [](void* of) -> int { return static_cast<Handle*>(of)->is_abandoned; };
     check(wharf_options_set_interrupted(options.get(), is_abandoned, handle.get()));
     wharf_db* db = nullptr;
     check(wharf_open(path.c_str(), options.get(), &db));
     Owned<wharf_db, wharf_close> opened(db);  // so that a failure closes it on this thread
-    wharf_txn* first = nullptr;               // which may wait for a flush, or the cluster
-    check(is_local ? wharf_snapshot_at_least(db, 0, &first) : wharf_snapshot(db, &first));
-    wharf_end(first);
+    check(c::guarded(
+        [&] { snapshot_for_open(*db); }));  // a handle's first may wait for a flush, or the cluster
     wharf_notifier* notifier = nullptr;
     check(wharf_notifier_open(db, &notifier));
     handle->db = std::move(opened);

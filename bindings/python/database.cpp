@@ -1,4 +1,5 @@
 // wharf.Database
+#include "api/for_bindings.h"
 #include "python/feed.h"
 #include "python/objects.h"
 #include "python/operations.h"
@@ -97,6 +98,11 @@ Ref snapshot(DatabaseObject& self, const Arguments& arguments) {
   if (name == Py_None && at_least == Py_None) return wrap_snapshot(begin_by(self, &Database::snapshot));
   const Freshness freshness = freshness_of(name, at_least);
   return wrap_snapshot(waiting(self, [&](Database& database) { return database.snapshot(freshness); }));
+}
+
+Ref settle(DatabaseObject& self) {
+  waiting(self, [](Database& database) { return snapshot_for_open(database), true; });
+  return none();
 }
 
 Ref begin(DatabaseObject& self) {
@@ -306,6 +312,7 @@ void add_database_type(PyObject* module) {
       method<close>("close",
                     "Close this handle, and end its waits. Open transactions go on working. A RuntimeWarning "
                     "says if the log had to stay."),
+      method<settle>("_settle", "Do the waiting of a handle's first snapshot."),
       method<itself>("__enter__"),
       method<exit>("__exit__"),
       method<reduce>("__reduce__"),

@@ -3,6 +3,7 @@
 #include <cstring>
 #include <utility>
 
+#include "api/for_bindings.h"
 #include "sqlite/errors.h"
 #include "sqlite/files.h"
 
@@ -45,8 +46,8 @@ void MainFile::with_view(const auto& use) {
   if (snapshot_) return use(*snapshot_);
   if (level_ != SQLITE_LOCK_NONE)
     throw Error(Errc::io, path_ + ": this query's transaction could not be ended; run the query again");
-  Snapshot brief = connection_ == nullptr ? handle_.database().snapshot(Freshness::at_least(Ticket()))
-                                          : handle_.database().snapshot();
+  Snapshot brief =
+      connection_ == nullptr ? snapshot_needing_no_host(handle_.database()) : handle_.database().snapshot();
   file_.open(brief);
   use(brief);
 }

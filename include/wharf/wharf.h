@@ -143,7 +143,8 @@ struct Ticket {
 
 // How new a snapshot must be, on a node of a cluster. In a lone database every snapshot is the latest.
 struct Freshness {
-  // Whatever this node has confirmed, which may be out of date. It needs no other node, and no relay.
+  // Whatever this node has confirmed, which may be out of date. It needs no other node and no relay, unless a quorum's host
+  // lost all its processes before it had logged that its last commits were confirmed, or is installing a copy. It then waits.
   static Freshness local() { return {Kind::local}; }
   // It sees that commit, which may have been made on another node. The ticket must have its token.
   static Freshness at_least(Ticket ticket) { return {Kind::at_least, ticket}; }

@@ -19,6 +19,16 @@ bool should_create_database(const std::filesystem::path& path) {
   return !try_make_up_for_set_aside(resolved);
 }
 
+// Even a local snapshot may wait for the cluster's word on the host's last commits.
+Snapshot snapshot_needing_no_host(Database& database) {
+  return database.snapshot(Freshness::at_least(Ticket()));
+}
+
+Snapshot snapshot_for_open(Database& database) {
+  const bool reads_locally = Database::State::engine_behind(database).pager().options().local_reads;
+  return reads_locally ? snapshot_needing_no_host(database) : database.snapshot();
+}
+
 std::shared_ptr<void> enter_lent_body(Database& database, bool is_rerun) {
   return std::make_shared<RunningBody>(Database::State::engine_behind(database), is_rerun);
 }

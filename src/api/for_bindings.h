@@ -12,6 +12,10 @@ void check_interrupted(Database& database);
 // belongs to a cluster. False if this has made it, with the rights of one that was set aside (files/sqlite_neighbours.h).
 [[nodiscard]] bool should_create_database(const std::filesystem::path& path);
 
+// For an open, which shows no row. The first needs no other host, and the second is that if the handle has local reads.
+Snapshot snapshot_needing_no_host(Database& database);
+Snapshot snapshot_for_open(Database& database);
+
 // For a binding that runs an update's body on another thread than the update. While the result lives, the caller's thread is in
 // that body.
 std::shared_ptr<void> enter_lent_body(Database& database, bool is_rerun);

@@ -37,8 +37,7 @@ async def open(path: str | bytes | os.PathLike[str] | os.PathLike[bytes], **opti
 
     def open_and_settle() -> wharf.Database:
         blocking = wharf.open(path, **options)
-        # A handle's first may wait for a flush. With local reads it must not wait for the cluster.
-        blocking.snapshot(at_least=0 if options.get("local_reads") else None).close()
+        blocking._settle()
         return blocking
 
     return Database(await asyncio.to_thread(open_and_settle))
