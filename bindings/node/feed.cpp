@@ -1,4 +1,6 @@
 // Reading the feed.
+#include "api/for_bindings.h"
+#include "c/handles.h"
 #include "node/connection.h"
 
 namespace wharf::node {
@@ -39,7 +41,10 @@ napi_value expect(const Call& call) {
   }));
 }
 
+// Undefined if the caller is to wait, with `expect`.
 napi_value next_commit(const Call& call) {
+  wharf_db& db = *Connection::of(call).db();
+  if (check(c::guarded([&] { return is_taking_copy(db); }))) return nullptr;
   wharf_feed_commit commit{};
   if (!check(wharf_feed_next(feed_of(call), 0, &commit))) return nullptr;
   return call.object({{"point", call.point(commit.point)},

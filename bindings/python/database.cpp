@@ -105,6 +105,10 @@ Ref settle(DatabaseObject& self) {
   return none();
 }
 
+Ref takes_copy(DatabaseObject& self) {
+  return to_bool(is_taking_copy(self.handle()));
+}
+
 Ref begin(DatabaseObject& self) {
   return wrap_transaction(begin_by(self, &Database::begin));
 }
@@ -313,6 +317,7 @@ void add_database_type(PyObject* module) {
                     "Close this handle, and end its waits. Open transactions go on working. A RuntimeWarning "
                     "says if the log had to stay."),
       method<settle>("_settle", "Do the waiting of a handle's first snapshot."),
+      method<takes_copy>("_is_taking_copy", "Whether a snapshot would wait for this standby's copy."),
       method<itself>("__enter__"),
       method<exit>("__exit__"),
       method<reduce>("__reduce__"),

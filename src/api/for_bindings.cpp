@@ -29,6 +29,10 @@ Snapshot snapshot_for_open(Database& database) {
   return reads_locally ? snapshot_needing_no_host(database) : database.snapshot();
 }
 
+bool is_taking_copy(Database& database) {
+  return Database::State::engine_behind(database).pager().is_being_rewritten();
+}
+
 std::shared_ptr<void> enter_lent_body(Database& database, bool is_rerun) {
   return std::make_shared<RunningBody>(Database::State::engine_behind(database), is_rerun);
 }

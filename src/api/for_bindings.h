@@ -16,6 +16,9 @@ void check_interrupted(Database& database);
 Snapshot snapshot_needing_no_host(Database& database);
 Snapshot snapshot_for_open(Database& database);
 
+// True while a snapshot would wait for this standby's copy, which can take minutes. An event loop waits through a Notifier instead.
+bool is_taking_copy(Database& database);
+
 // For a binding that runs an update's body on another thread than the update. While the result lives, the caller's thread is in
 // that body.
 std::shared_ptr<void> enter_lent_body(Database& database, bool is_rerun);

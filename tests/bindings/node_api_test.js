@@ -553,6 +553,19 @@ testOnDatabase("a rerun's commit through another handle is refused", async (fixt
   assert.deepEqual(keysIn(fixture), ['begun 0', 'inner 0', 'later', 'own', 'put 0', 'rival']);
 });
 
+testOnDatabase('a feed leaves the loop free while a standby installs a copy', async ({ table, path }) => {
+  await promisify(execFile)(String(process.env.WHARF_COMMAND), ['feed', 'enable', path, 't']);
+  const db = await wharf.open(path, { timeout: 5000 });
+  const feed = db.feed(db.read((snapshot) => snapshot.point()));
+  await db.put(table, 'k', '');
+  await feed.next();
+  await promisify(execFile)(`${process.env.SET_ROLE}`, [path, 'copying']);
+  const ending = feed.next().catch((error) => error.code);
+  for (let turn = 0; turn < 10; ++turn) await new Promise((resolve) => setImmediate(resolve));
+  await db.close();
+  assert.equal(await ending, 'WHARF_INTERRUPTED');
+});
+
 testOnDatabase('a feed keeps the point that it was called with', async ({ db, table, path }) => {
   await promisify(execFile)(String(process.env.WHARF_COMMAND), ['feed', 'enable', path, 't']);
   const now = () => db.read((snapshot) => snapshot.point());

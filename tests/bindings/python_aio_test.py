@@ -289,6 +289,19 @@ class Aio(unittest.IsolatedAsyncioTestCase):
         with self.assertRaisesRegex(wharf.Error, "feed"):
             await waiter
 
+    async def test_a_feed_leaves_the_loop_free_while_a_standby_installs_a_copy(self):
+        async with await wharf.aio.open(self.path, timeout=5) as db:
+            feed = db.feed(db.blocking.enable_feed("t"))
+            await self.put(b"k")
+            await anext(feed)
+            subprocess.run([os.environ["SET_ROLE"], self.path, "copying"], check=True)
+            waiter = asyncio.ensure_future(anext(feed))
+            for _ in range(10):
+                await asyncio.sleep(0)
+            self.assertFalse(waiter.done())
+        with self.assertRaises(wharf.WaitInterruptedError):
+            await waiter
+
     async def test_a_wait_keeps_the_key_that_it_was_called_with(self):
         key = bytearray(b"a")
         wait = self.db.wait_for_change(self.table, self.db.snapshot().position(), key=key)

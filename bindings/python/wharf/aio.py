@@ -175,7 +175,7 @@ class Database:
                 if self._closing is not None:
                     raise wharf.WaitInterruptedError("the handle was closed")
                 self._check_usable()
-                if commit := feed.next():
+                if not self.blocking._is_taking_copy() and (commit := feed.next()):
                     yield commit
                     await asyncio.sleep(0)  # or a backlog would keep the loop to itself
                 else:
