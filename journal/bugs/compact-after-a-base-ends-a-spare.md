@@ -1,9 +1,13 @@
-# Open: a base and then a compaction end a spare
+# A base and then a compaction ended a spare
 
 **Found by** a tester, which is a model, before release 0.7.2.
 
-**How it shows.** After `wharf archive base` and `wharf compact`, a restored spare refuses increments, though its point is unchanged. Either alone does no harm. 0.7.1 refuses too.
+**How it showed.** After `wharf archive base` and `wharf compact`, a restored spare refused increments, though its point was unchanged.
 
-**Cause.** `is_unwritten` in src/ops/restore.cpp is false. Which of its tests fails is not known. No fix was tried, for lack of time.
+**Cause.** That leaves the file closed, with the record of a node that keeps its log for an archive. `is_unwritten` took any such record for a cluster's.
 
-**Script.** `archive/compact-after-a-base-ends-a-spare`.
+**Fix.** A node that has never been in a cluster is judged by its history's end, as any lone database is.
+
+**Test.** `Copies.ASpareThatGaveABaseEndsOnlyWithACommit`, whose new case was seen to fail without the fix.
+
+**Cost.** None.

@@ -6,6 +6,8 @@
 
 **Cause, by reading.** A cluster's epochs have no positions, so `find_backup_base` cannot place the base.
 
-**Left to try.** Store every page, as a cluster's host does, while still refusing an older copy. No fix was tried, for lack of time.
+**Rejected, by reading.** Storing every page, as a cluster's host does. A host's token names only its session, of which the history has no record, so it cannot be told from one that an older copy must refuse. [That cure was once undone](increment-was-refused-after-leave.md).
+
+**Left to try.** A new kind of token that names the cluster's commit.
 
 **Script.** `standbys/increment-on-a-clusters-backup-is-refused-after-leave`.

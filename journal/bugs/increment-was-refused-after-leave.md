@@ -17,3 +17,5 @@ The fixer, a model, also saw that a lookup of such an old commit gave the first 
 **Tests.** `BackupOrder.AChainGoesOnAfterATimeInAClusterButNotFromAnOlderCopy`, and the last lines of `BackupOrder.AnIncrementOnAnotherHostsBackup…`. Both were seen to fail without the fix.
 
 **Cost.** None. If an earlier release founded the cluster, the end is not known, and the refusal stays.
+
+**Script.** `standbys/increment-from-before-an-old-cluster-is-refused`.

@@ -24,3 +24,5 @@ These cures were weighed, and none was built. A wrong choice would also let prun
 | Prefer the later promotion | A copy of a host that is promoted for a drill has that too |
 | Hold the returning archiver until its relay has heard the others | The commit that only it has would never be archived |
 | Store that the host was refused as parted | A sound standby is refused likewise when its primary's files were put back, and then it alone has the confirmed commits |
+
+**Script.** `archive/replaced-primary-that-archives-alone-is-ambiguous`, for what is left.

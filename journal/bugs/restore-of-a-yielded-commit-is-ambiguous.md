@@ -6,6 +6,6 @@
 
 **Cause, by reading.** Since 2a1ead42, `drop_those_that_yielded` erases that stretch before the histories are compared.
 
-**Left to try.** Ignore a yield whose commit a restored database goes on from. A copy that was only restored to look at must not become the latest by that. No fix was tried, for lack of time.
+**Rejected, by reasoning.** Ignoring a yield whose commit a restored database goes on from. Until that database commits, its archive has only a base of that commit, as has a copy that was restored to look at the lost rows. That copy would displace the true primary's history.
 
 **Script.** `archive/restore-of-a-yielded-commit-is-ambiguous`.

@@ -38,7 +38,10 @@ struct Target {
 // earlier sessions, but each session's first commit stamps the root page.
 bool is_unwritten(const File& file, const FileHeader& header, LogPosition backup) {
   if (header.winner().history_end.position > backup) return false;
-  if (!header.needs_log()) return (header.closed.features & node_feature) == 0;
+  if (!header.needs_log()) {
+    const NodeRecord& node = header.closed.node;  // a lone database has one too, if it is archived
+    return (header.closed.features & node_feature) == 0 || (!node.settings.is_member() && node.epoch == 0);
+  }
   bool is_as_restored = false;
   unrecorded("it then counts as written", [&] {
     const std::unique_ptr<RawPages> pages = RawPages::open(file);

@@ -374,14 +374,15 @@ TEST_F(Copies, ASpareThatGaveABaseEndsOnlyWithACommit) {
   const uint64_t since = backup(database(), full).next_since;
   const State last = write();
   backup(database(), next, {.since = since});
-  for (const std::string name : {"spare", "written", "written and checkpointed", "written, log lost"}) {
+  for (const std::string name : {"spare", "spare, compacted", "written", "written and checkpointed", "written, log lost", "written, compacted"}) {
     use(directory_.file(name));
     expect_command({"restore", path_, full}, 0);
     take_base();
-    if (name != "spare") expect_command({"put", path_, "own", "key", "value"}, 0);
+    if (name.starts_with("written")) expect_command({"put", path_, "own", "key", "value"}, 0);
     if (name.ends_with("checkpointed")) expect_command({"checkpoint", path_}, 0);
+    if (name.ends_with("compacted")) expect_command({"compact", path_}, 0);
     if (name.ends_with("lost")) fs::remove(path_ + "-commits");
-    expect_command({"restore", path_, next}, name == "spare" ? 0 : 2);
+    expect_command({"restore", path_, next}, name.starts_with("spare") ? 0 : 2);
     fs::remove_all(place_);
   }
   use(directory_.file("spare"));
