@@ -183,7 +183,7 @@ void Archiver::survey() {
   Footing footing;
   if (!path.bases.empty()) {
     const Base& base = *path.bases.back();
-    footing = {base.name.times.high, base.name.commit.number, base.bytes, 0, base.name.text()};
+    footing = {base.name.times.high, base.name.commit.number, base.bytes, 0, spelled(base.name)};
     for (const Path::Step& step : path.steps_after(footing.number)) footing.log_bytes += step.object->bytes;
   }
   lock.lock();
@@ -242,7 +242,7 @@ Moment Archiver::take_base(const std::function<bool()>& interrupted, const std::
   status_.figures.bytes_written += base.bytes;
   if (moves == moves_)
     footing_ = {base.name.times.high, copy.last.number, base.bytes, footing_.log_bytes - log_bytes,
-                base.name.text()};
+                spelled(base.name)};
   return copy.last;
 }
 

@@ -36,7 +36,7 @@ Base write_base(Store& store, const replica::Tap::Copy& copy, uint64_t serial, R
   Hold hold(store, base.name.id, {}, log);
   if (hold.may_have_lapsed())
     fail(Errc::io, store.place(), "takes no hold, without which a base could be pruned as it is written");
-  const std::string lineage_name = LineageName::of(base.name).text();
+  const std::string lineage_name = spelled(LineageName::of(base.name));
   PartName part{base.name.id, 0};
   bool may_have_manifest = false;
   // Otherwise a base that fails again and again would fill the place.
@@ -44,7 +44,8 @@ Base write_base(Store& store, const replica::Tap::Copy& copy, uint64_t serial, R
     if (may_have_manifest) return;
     unrecorded("pruning removes them", [&] {
       std::vector<std::string> names{lineage_name};
-      for (PartName each{part.base, 0}; each.index <= part.index; ++each.index) names.push_back(each.text());
+      for (PartName each{part.base, 0}; each.index <= part.index; ++each.index)
+        names.push_back(spelled(each));
       store.remove(names);
     });
   });
@@ -57,7 +58,7 @@ Base write_base(Store& store, const replica::Tap::Copy& copy, uint64_t serial, R
   const auto write_parts_before = [&](uint64_t index) {
     for (; part.index < index; ++part.index) {
       writes.add(
-          [&store, part, body = std::exchange(pages, {})] { return put_object(store, part.text(), body); });
+          [&store, part, body = std::exchange(pages, {})] { return put_object(store, spelled(part), body); });
       pages.reserve(size_t{manifest.part_pages} * manifest.page_bytes);
       hold.renew_if_due();
     }
@@ -79,9 +80,9 @@ Base write_base(Store& store, const replica::Tap::Copy& copy, uint64_t serial, R
   if (hold.may_have_lapsed())
     fail(Errc::busy, store.place(), "a base stood still for so long that it may have been pruned");
   may_have_manifest = true;
-  put_object(store, base.name.text(), bytes_of(manifest));
+  put_object(store, spelled(base.name), bytes_of(manifest));
   if (!store.get(lineage_name)) {
-    store.remove({base.name.text()});
+    store.remove({spelled(base.name)});
     may_have_manifest = false;
     fail(Errc::io, store.place(), "was moved or emptied while a base was written to it; take another");
   }

@@ -42,8 +42,8 @@ Catalog::Catalog(Store& store) : store_(store) {
     for (const Listed& part : parts) base.bytes += part.bytes;
     if (parts.size() >= base.name.parts) continue;
     base.is_damaged = true;
-    if (!store.get(base.name.text())) continue;  // it is being pruned
-    damage_.push_back(concat(store.place_of(base.name.text()), ": lacks ", base.name.parts - parts.size(),
+    if (!store.get(spelled(base.name))) continue;  // it is being pruned
+    damage_.push_back(concat(store.place_of(spelled(base.name)), ": lacks ", base.name.parts - parts.size(),
                              " of its ", base.name.parts, " parts"));
   }
 }

@@ -91,7 +91,7 @@ std::vector<std::string> needless_among(const Readings& own) {
   std::vector<std::string> names;
   for (size_t kept = 0, at = 1; at + 1 < own.size(); ++at) {
     if (agree(own[kept], own[at]) && agree(own[at], own[at + 1]) && agree(own[kept], own[at + 1])) {
-      names.push_back(own[at].text());
+      names.push_back(spelled(own[at]));
     } else {
       kept = at;
     }
@@ -149,9 +149,8 @@ void ClockNotes::note(const ClockName& reading, bool insists) {
   Notes notes(store_);
   const auto add = [&](ClockName name) {
     name.steady = notes.steady_time_of(name);
-    put_object(store_, name.text(), {});
-    if (std::ranges::count(notes.readings, name.text(), &ClockName::text) == 0)
-      notes.readings.push_back(name);
+    put_object(store_, spelled(name), {});
+    if (std::ranges::count(notes.readings, pack(name), pack<ClockName>) == 0) notes.readings.push_back(name);
   };
   if (has_stepped) add(*before);
   add(reading);

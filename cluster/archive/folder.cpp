@@ -127,7 +127,8 @@ class Folder final : public Store {
     make_folders(path.parent_path());
     const platform::Path target =
         platform::resolve_output(path);  // which stays in its folder if that is moved
-    PendingFile file(target, PartialName::draw().text(), std::span(&database_, database_ != nullptr ? 1 : 0),
+    PendingFile file(target, spelled(PartialName::draw()),
+                     std::span(&database_, database_ != nullptr ? 1 : 0),
                      other_owner() ? platform::GivenTo::sources_owner : platform::GivenTo::caller);
     file.write(0, bytes);
     file.publish([&] { return File::open(target, Access::read); });

@@ -6,7 +6,7 @@ namespace {
 // None if no base leads to it. Pruning removes a base's manifest before its log, so what that leaves is not taken for a gap.
 std::optional<Moment> restorable_moment(Catalog& catalog, CommitId end) {
   const Path path = catalog.path_to(end);
-  if (path.bases.empty() || !catalog.store().get(path.bases.back()->name.text())) return std::nullopt;
+  if (path.bases.empty() || !catalog.store().get(spelled(path.bases.back()->name))) return std::nullopt;
   if (path.steps.empty()) return path.bases.back()->name.moment();
   const LogIndex* index = catalog.index_of(*path.steps.back().object);
   return index != nullptr ? std::optional(*index->find(end.number)) : std::nullopt;

@@ -9,7 +9,7 @@ Hold::Hold(Store& store, uint64_t base, Range numbers, Log log)
 }
 
 Hold::~Hold() {
-  if (is_stored_) put_up_with([&] { store_.remove({name_.text()}); });
+  if (is_stored_) put_up_with([&] { store_.remove({spelled(name_)}); });
 }
 
 void Hold::put_up_with(const std::function<void()>& work) const noexcept try {
@@ -25,10 +25,10 @@ void Hold::renew_if_due() {
     HoldName next = name_;
     next.time = record_time_now();
     ++next.id;
-    put_object(store_, next.text(), {});
+    put_object(store_, spelled(next), {});
     has_lapsed_ = may_have_lapsed();
     std::swap(name_, next);
-    if (std::exchange(is_stored_, true)) store_.remove({next.text()});
+    if (std::exchange(is_stored_, true)) store_.remove({spelled(next)});
   });
 }
 

@@ -29,7 +29,7 @@ uint64_t keep_reach(Catalog& catalog, const Head& head) {
 
 void put_name(Store& store, const DatabaseName& name, const Pager& pager) {
   const std::optional<ops::Restoration> restoration = ops::read_restoration(pager.files().main(), name.id);
-  put_object(store, name.text(), restoration ? bytes_of(*restoration) : ByteSpan());
+  put_object(store, spelled(name), restoration ? bytes_of(*restoration) : ByteSpan());
 }
 
 }  // namespace
@@ -51,7 +51,7 @@ DatabaseName admit(Store& store, const Pager& pager) {
     others = names_in<DatabaseName>(store);
     std::erase_if(others, [&](const DatabaseName& other) { return other.id == id || other.origin != 0; });
     if (others.empty()) return {id};
-    store.remove({DatabaseName{id}.text()});
+    store.remove({spelled(DatabaseName{id})});
   }
   fail(Errc::invalid_argument, store.place(), "is the archive of another database than ", pager.path(),
        ", and was left untouched; give this one a place of its own");
@@ -74,7 +74,7 @@ bool follows_another_clock(const Pager& pager) {
 void LogStreamer::run_round(RecordTime base_time, bool insists) {
   // A head does not show that the rest is there: this archiver may have written it just after the place was emptied.
   const auto has_name = [&] {
-    return !caught([&] { get_object(store_, admitted_.value().text()); }, Errc::corrupt);
+    return !caught([&] { get_object(store_, spelled(admitted_.value())); }, Errc::corrupt);
   };
   if (!admitted_ || !has_name()) {
     admitted_.reset();
@@ -84,7 +84,7 @@ void LogStreamer::run_round(RecordTime base_time, bool insists) {
     if (!has_name()) put_name(store_, *admitted_, pager_);
     if (has_end_) doubt_base();
   }
-  if (const auto yield = find_yield_ ? find_yield_() : std::nullopt) note(yield->text());
+  if (const auto yield = find_yield_ ? find_yield_() : std::nullopt) note(spelled(*yield));
   const std::optional<Head> stored = read_head(store_);
   Reach reach;
   round_began_ = platform::now();
@@ -114,14 +114,15 @@ void LogStreamer::run_round(RecordTime base_time, bool insists) {
     fail(Errc::busy, pager_.path(), "has given up a part of its log that was yet to be archived");
   if (const uint64_t epoch = tap_.cluster_epoch_of(head_.last);
       epoch != 0 && !node_settings(pager_.log().region()).has(NodeSettings::by_quorum))
-    note(ReignName{epoch, head_.last.tag}.text());
+    note(spelled(ReignName{epoch, head_.last.tag}));
   head_.reach = by_writers_clock(reach, head_.last);
   if (is_standby) caught_up_at_ = reach.time;
   if (!news_.has_moved) head_.base_time = base_time;
   if (is_cut_off) throw Error(*is_cut_off);
   if (!insists && !is_head_due()) return;
   ++head_.serial;
-  if (has_rival_) put_object(store_, OwnHeadName{admitted_.value().id, head_.writer}.text(), bytes_of(head_));
+  if (has_rival_)
+    put_object(store_, spelled(OwnHeadName{admitted_.value().id, head_.writer}), bytes_of(head_));
   put_object(store_, head_name, bytes_of(head_));
   stored_ = head_;
 }

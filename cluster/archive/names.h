@@ -2,6 +2,7 @@
 // restored. docs/internals/archive-format.md describes them.
 #pragma once
 
+#include <bit>
 #include <compare>
 #include <optional>
 #include <string>
@@ -35,7 +36,7 @@ struct Range {
 
 inline constexpr const char* head_name = "head/head";
 
-// Each has a `folder`, and is given by `text` and `parse`.
+// Each has a `folder`, and is given by `spelled` and `parse`.
 
 // The commits after `parent`, up to `last`, which all have one tag.
 struct LogName {
@@ -47,7 +48,6 @@ struct LogName {
   Range positions;
 
   static constexpr const char* folder = "log";
-  std::string text() const;
 };
 
 // The manifest of a base, which is written after its parts.
@@ -61,7 +61,6 @@ struct BaseName {
   uint64_t parts = 0;
 
   static constexpr const char* folder = "base";
-  std::string text() const;
   Moment moment() const { return {commit.number, commit.digest, tag, times.low, positions.low}; }
 };
 
@@ -70,7 +69,6 @@ struct PartName {
   uint64_t index = 0;
 
   static constexpr const char* folder = "pages";
-  std::string text() const;
 };
 
 // Which commits a base has, so that what came before a gap can be told from another copy's.
@@ -80,7 +78,6 @@ struct LineageName {
 
   static constexpr const char* folder = "lineage";
   static LineageName of(const BaseName& base) { return {base.id, base.commit.number}; }
-  std::string text() const;
 };
 
 // Asks pruning to spare a base's parts, and the log of these commits, for a while after `time`.
@@ -92,7 +89,6 @@ struct HoldName {
 
   static constexpr const char* folder = "hold";
   static constexpr RecordTime lifetime = 10 * 60 * 1000;
-  std::string text() const;
 };
 
 // One archiver's own copy of the head, which it keeps once another history's archiver has replaced the shared one.
@@ -101,7 +97,6 @@ struct OwnHeadName {
   uint64_t writer = 0;
 
   static constexpr const char* folder = "head";
-  std::string text() const;
 };
 
 // A database that archives here.
@@ -110,7 +105,6 @@ struct DatabaseName {
   uint64_t origin = 0;  // the one that it was restored from, or 0 if it began the archive
 
   static constexpr const char* folder = "database";
-  std::string text() const;
 };
 
 // The commits with this tag were made in that epoch of a cluster whose operator names the primary.
@@ -119,7 +113,6 @@ struct ReignName {
   uint64_t tag = 0;
 
   static constexpr const char* folder = "reign";
-  std::string text() const;
 };
 
 // The primary whose last commit this was met the primary of a later epoch, and stepped down.
@@ -128,7 +121,6 @@ struct YieldName {
   CommitId last;
 
   static constexpr const char* folder = "yield";
-  std::string text() const;
 };
 
 // One look at a host's clocks, in milliseconds.
@@ -140,7 +132,6 @@ struct ClockName {
   CommitNumber commit = 0;  // the last, or 0 if another host dates the commits
 
   static constexpr const char* folder = "clock";
-  std::string text() const;
 };
 
 // A file that is being written, in any folder. Its text has no folder.
@@ -149,10 +140,34 @@ struct PartialName {
   uint64_t id = 0;
 
   static PartialName draw() { return {record_time_now(), platform::random_u64()}; }
-  std::string text() const;
 };
 
 template <class Name>
-std::optional<Name> parse(std::string_view text);
+using NameWords = std::array<uint64_t, sizeof(Name) / sizeof(uint64_t)>;
+
+std::string join_words(std::span<const uint64_t> words);
+void split_words(std::string_view text, std::span<uint64_t> words);  // of its last part, as far as they go
+
+template <class Name>
+std::string joined(const Name& name) {
+  return join_words(std::bit_cast<NameWords<Name>>(name));
+}
+
+template <class Name>
+std::string spelled(const Name& name) {
+  return Name::folder + ("/" + joined(name));
+}
+std::string spelled(const LogName& name);
+std::string spelled(const PartName& name);
+std::string spelled(const PartialName& name);
+
+template <class Name>
+std::optional<Name> parse(std::string_view text) {
+  NameWords<Name> words{};
+  split_words(text, words);
+  if constexpr (std::is_same_v<Name, PartialName>) text.remove_prefix(text.rfind('/') + 1);
+  const auto name = std::bit_cast<Name>(words);
+  return spelled(name) == text ? std::optional(name) : std::nullopt;
+}
 
 }  // namespace wharf::archive

@@ -76,7 +76,7 @@ std::string finished(LogName name, uint64_t serial, Reach reach) {
   name.serial = serial;
   name.times.high = std::max(name.times.high, reach.time);
   name.positions.high = std::max(name.positions.high, reach.position);
-  return name.text();
+  return spelled(name);
 }
 
 }  // namespace
@@ -124,32 +124,32 @@ std::optional<Head> read_head(Store& store, const std::string& name) {
 
 std::optional<ops::Restoration> read_restoration(Store& store, const DatabaseName& name) {
   std::optional<ops::Restoration> restoration;
-  caught([&] { restoration = get_whole<ops::Restoration>(store, name.text()); }, Errc::corrupt);
+  caught([&] { restoration = get_whole<ops::Restoration>(store, spelled(name)); }, Errc::corrupt);
   return restoration;
 }
 
 Manifest read_manifest(Store& store, const BaseName& name) {
-  const auto manifest = get_whole<Manifest>(store, name.text());
-  if ((manifest.root_features & ~known_features) != 0) fail_too_new(store, name.text());
-  const auto check = [&] { check_geometry({manifest.page_bytes, manifest.segment_bytes}, name.text()); };
+  const auto manifest = get_whole<Manifest>(store, spelled(name));
+  if ((manifest.root_features & ~known_features) != 0) fail_too_new(store, spelled(name));
+  const auto check = [&] { check_geometry({manifest.page_bytes, manifest.segment_bytes}, spelled(name)); };
   if (caught(check, Errc::invalid_argument) || manifest.page_count <= first_user_page ||
       manifest.part_pages <= tree::space_page ||
       uint64_t{manifest.part_pages} * manifest.page_bytes > body_bytes_max ||
       manifest.parts() != name.parts || number_of(manifest.position) >> 61 != 0)
-    fail_damaged(store, name.text(), "its figures are impossible");
+    fail_damaged(store, spelled(name), "its figures are impossible");
   return manifest;
 }
 
 std::string read_part(Store& store, const PartName& name, const Manifest& manifest) {
-  std::string pages = get_object(store, name.text());
-  if (pages.size() % manifest.page_bytes != 0) fail_damaged(store, name.text(), "it ends inside a page");
+  std::string pages = get_object(store, spelled(name));
+  if (pages.size() % manifest.page_bytes != 0) fail_damaged(store, spelled(name), "it ends inside a page");
   PageId lowest = first_user_page;
   for (ByteSpan rest = pages; !rest.empty(); rest = rest.subspan(manifest.page_bytes)) {
     const PageHeader header = header_of(rest);
     if (header.id < lowest || header.id >= manifest.page_count ||
         header.id / manifest.part_pages != name.index || header.stamp >= manifest.position ||
         !is_intact(rest.first(manifest.page_bytes), header.id))
-      fail_damaged(store, name.text(), "a page is out of place, or fails its checksum");
+      fail_damaged(store, spelled(name), "a page is out of place, or fails its checksum");
     lowest = header.id + 1;
   }
   return pages;
@@ -163,8 +163,8 @@ std::optional<bool> Lineage::has(Point commit) const {
 }
 
 Lineage read_lineage(Store& store, const BaseName& base) {
-  const std::string name = LineageName::of(base).text();
-  if (!store.get(name) && store.get(base.text())) return {};
+  const std::string name = spelled(LineageName::of(base));
+  if (!store.get(name) && store.get(spelled(base))) return {};
   const std::string body = get_object(store, name);
   if (body.size() % sizeof(Point) != 0) fail_damaged(store, name, "it has the wrong size");
   Lineage lineage;
@@ -183,14 +183,14 @@ const Moment* LogIndex::find(CommitNumber number) const {
   return found != nullptr && found->number == number ? found : nullptr;
 }
 
-LogReader::LogReader(Store& store, const LogName& name) : body_(get_object(store, name.text())) {
+LogReader::LogReader(Store& store, const LogName& name) : body_(get_object(store, spelled(name))) {
   const auto require = [&](bool is_sound) {
     if (!is_sound)
-      fail_damaged(store, name.text(), "its commits are malformed, or are not those of its name");
+      fail_damaged(store, spelled(name), "its commits are malformed, or are not those of its name");
   };
   require(body_.size() > sizeof(LogHeader));
   const LogHeader& header = index_.header = load<LogHeader>(body_.data());
-  if ((header.root_features & ~known_features) != 0) fail_too_new(store, name.text());
+  if ((header.root_features & ~known_features) != 0) fail_too_new(store, spelled(name));
   require(header.page_bytes >= page_bytes_min && header.page_bytes <= page_bytes_max);
   LogName found = name_after(header.parent);
   CommitNumber number = header.parent.number;
@@ -204,12 +204,12 @@ LogReader::LogReader(Store& store, const LogName& name) : body_(get_object(store
     index_.commits.push_back({commit.number, commit.digest, name.tag, commit.time, commit.position});
     extend(found, index_.commits.back());
   }
-  require(finished(found, name.serial, header.reach) == name.text());
+  require(finished(found, name.serial, header.reach) == spelled(name));
 }
 
 uint64_t put_with_reach(Store& store, const LogName& name, Reach reach) {
-  std::string body = get_object(store, name.text());
-  if (body.size() < sizeof(LogHeader)) fail_damaged(store, name.text(), "it has the wrong size");
+  std::string body = get_object(store, spelled(name));
+  if (body.size() < sizeof(LogHeader)) fail_damaged(store, spelled(name), "it has the wrong size");
   auto header = load<LogHeader>(body.data());
   header.reach = {std::max(header.reach.time, reach.time), std::max(header.reach.position, reach.position)};
   wharf::store(body.data(), header);
@@ -220,8 +220,8 @@ void move_to_reach(Store& store, const BaseName& name, Reach reach) {
   BaseName longer = name;
   longer.times.high = reach.time;
   longer.positions.high = std::max(name.positions.high, reach.position);
-  put_object(store, longer.text(), get_object(store, name.text()));
-  store.remove({name.text()});
+  put_object(store, spelled(longer), get_object(store, spelled(name)));
+  store.remove({spelled(name)});
 }
 
 void LogWriter::begin(const Moment& parent) {

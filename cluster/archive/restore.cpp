@@ -53,8 +53,8 @@ class Attempt {
         path_(path),
         hold_(store, base_.name.id, {base_.name.commit.number, path.last.number}, request.log),
         manifest_(blaming(base_.is_damaged, [&] { return read_manifest(store, base_.name); })),
-        source_(
-            store.file_of(path.steps.empty() ? base_.name.text() : path.steps.back().object->name.text())),
+        source_(store.file_of(path.steps.empty() ? spelled(base_.name)
+                                                 : spelled(path.steps.back().object->name))),
         target_(request.target, request.options, source_ ? Sources{&*source_} : Sources(),
                 [](const platform::File& file) { return file.status().size == 0 ? nullptr : "exists"; }),
         changes_(target_.path(), manifest_.part_pages, request.memory_bytes) {}
@@ -175,8 +175,8 @@ class Attempt {
 
   [[noreturn]] void fail_to_fit(const std::string& how) const {
     throw FoundDamage{&base_.is_damaged,
-                      {Errc::corrupt,
-                       concat(store_.place_of(base_.name.text()), ": does not fit the log after it: ", how)}};
+                      {Errc::corrupt, concat(store_.place_of(spelled(base_.name)),
+                                             ": does not fit the log after it: ", how)}};
   }
 
   Store& store_;
@@ -226,7 +226,7 @@ Landmark restore(Store& store, const RestoreRequest& request) {
       for (const std::string& damage : catalog->damage()) request.log("did without " + damage);
       return found.landmark;
     } catch (const FoundDamage& damage) {
-      const bool was_pruned = !store.get(path.bases.back()->name.text()) && ++listings <= listings_max;
+      const bool was_pruned = !store.get(spelled(path.bases.back()->name)) && ++listings <= listings_max;
       was_pruned ? list_again() : catalog->note_damage(*damage.is_damaged, damage.error);
     }
   }

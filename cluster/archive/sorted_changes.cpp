@@ -12,7 +12,7 @@ void SortedChanges::add(ByteSpan changes) {
 
 void SortedChanges::spill() {
   if (!file_) {
-    const platform::Path path = beside_.with_name(PartialName::draw().text());
+    const platform::Path path = beside_.with_name(spelled(PartialName::draw()));
     file_ = platform::File::create_for(path, path, {});
     if (!file_ || !platform::remove_if_permitted(path)) fail(Errc::io, path, "cannot be made and removed");
   }

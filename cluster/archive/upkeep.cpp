@@ -62,7 +62,7 @@ class Pruner {
     if (store_.failed_reads() != failed_reads_)
       fail(Errc::io, store_.place(),
            "has an object that its disk cannot read, so nothing was pruned; verify it");
-    for (const Base* base : unneeded) remove({base->name.text()});
+    for (const Base* base : unneeded) remove({spelled(base->name)});
     for (const auto& [name, head] : catalog_.heads()) {
       if (name != head_name && !kept_ends_.contains(id_of(head.last)) && !is_recent(head)) remove({name});
     }
@@ -71,7 +71,7 @@ class Pruner {
     remove_parts();
     for (const LogObject& log : catalog_.logs()) {
       if (kept_logs_.contains(&log) || is_recent(log.name)) continue;
-      remove_unless_held({log.name.text(), log.bytes}, [&](const HoldName& hold) {
+      remove_unless_held({spelled(log.name), log.bytes}, [&](const HoldName& hold) {
         return log.name.last.number > hold.numbers.low && log.name.parent.number < hold.numbers.high;
       });
     }
@@ -267,7 +267,7 @@ using Names = std::set<std::string>;
 Names find_damaged(Catalog& catalog, const Names& suspects, const OnProgress& on_progress) {
   const auto for_each_object = [&](const auto& visit) {
     const auto if_wanted = [&](auto& object) {
-      if (suspects.empty() || suspects.contains(object.name.text())) visit(object);
+      if (suspects.empty() || suspects.contains(spelled(object.name))) visit(object);
     };
     std::ranges::for_each(catalog.bases(), if_wanted);
     std::ranges::for_each(catalog.logs(), if_wanted);
@@ -281,7 +281,7 @@ Names find_damaged(Catalog& catalog, const Names& suspects, const OnProgress& on
   checker.finish();
   Names damaged;
   for_each_object([&](const auto& object) {
-    if (object.is_damaged) damaged.insert(object.name.text());
+    if (object.is_damaged) damaged.insert(spelled(object.name));
   });
   return damaged;
 }

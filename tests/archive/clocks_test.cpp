@@ -173,7 +173,7 @@ class NotedByAnArchiver : public Archive {
 TEST_F(NotedByAnArchiver, AClockThatWasBehindHoldsUpPruningButForThatToNothing) {
   reading_.time -= day;
   reading_.steady += hour;
-  put_object(*store_, reading_.text(), {});
+  put_object(*store_, spelled(reading_), {});
   expect_command({"archive", "prune", place_, "--keep", "1ms"}, 0, "removed 0 objects");
   expect_command({"archive", "prune", place_, "--keep", "0s"}, 0);
   EXPECT_EQ(files_in("base").size(), 1U);
@@ -184,7 +184,7 @@ TEST_F(NotedByAnArchiver, AStepBackRefusesATimeThatHasNoCommitOfItsOwn) {
   expect_restores(first);
   ++reading_.uptime;
   reading_.time -= hour;
-  put_object(*store_, reading_.text(), {});
+  put_object(*store_, spelled(reading_), {});
   expect_command(restoring(first.time), 2, "a clock was set back");
   expect_restores(first.point, first);
 }

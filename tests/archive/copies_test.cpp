@@ -374,7 +374,8 @@ TEST_F(Copies, ASpareThatGaveABaseEndsOnlyWithACommit) {
   const uint64_t since = backup(database(), full).next_since;
   const State last = write();
   backup(database(), next, {.since = since});
-  for (const std::string name : {"spare", "spare, compacted", "written", "written and checkpointed", "written, log lost", "written, compacted"}) {
+  for (const std::string name : {"spare", "spare, compacted", "written", "written and checkpointed",
+                                 "written, log lost", "written, compacted"}) {
     use(directory_.file(name));
     expect_command({"restore", path_, full}, 0);
     take_base();

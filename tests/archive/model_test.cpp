@@ -78,9 +78,9 @@ struct Model {
   void take_base(const Moment& commit, RecordTime idle = 1) {
     const BaseName name{serial, id_of(commit), commit.tag, {commit.time, commit.time + idle},
                         {},     commit.digest, 1};
-    put_object(store, PartName{name.id, 0}.text(), {});
+    put_object(store, spelled(PartName{name.id, 0}), {});
     put_object(
-        store, name.text(),
+        store, spelled(name),
         bytes_of(Manifest{
             .page_bytes = page_bytes, .segment_bytes = 4 << 20, .page_count = 100, .part_pages = 2048}));
   }
@@ -169,7 +169,7 @@ TEST(ForkedHistories, ThatHaveOnlyBasesGiveWayToTheirOwnDescendantsAlone) {
       }
       childless.insert(id_of(copy[0]));
       ++model.serial;
-      put_object(model.store, LineageName{copy[0].digest, copy[0].number}.text(), lineage);
+      put_object(model.store, spelled(LineageName{copy[0].digest, copy[0].number}), lineage);
       model.take_base(copy[0]);
       ASSERT_EQ(model.latest(), childless.size() == 1 ? std::optional(id_of(copy[0])) : std::nullopt) << seed;
       if (!model.random.one_in(3)) continue;

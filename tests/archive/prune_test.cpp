@@ -77,13 +77,13 @@ TEST_F(Pruning, SparesWhatARunningRestoreNeeds) {
 TEST_F(Pruning, RemovesAnUnfinishedBaseOnlyOnceItsHoldHasLapsed) {
   const std::vector<std::string> files = files_in("");
   HoldName hold{.time = record_time_now(), .base = 7};
-  put_object(*store_, hold.text(), {});
-  put_object(*store_, PartName{7, 0}.text(), {});
+  put_object(*store_, spelled(hold), {});
+  put_object(*store_, spelled(PartName{7, 0}), {});
   EXPECT_EQ(prune(*store_, 0, false).objects, 0U);
-  store_->remove({hold.text()});
+  store_->remove({spelled(hold)});
   hold.time -= HoldName::lifetime + 1;
-  put_object(*store_, hold.text(), {});
-  put_object(*store_, "base/" + PartialName{hold.time}.text(), {});
+  put_object(*store_, spelled(hold), {});
+  put_object(*store_, "base/" + spelled(PartialName{hold.time}), {});
   prune(*store_, 0, false);
   EXPECT_EQ(files_in(""), files);
 }
@@ -151,7 +151,7 @@ class ClockThatIsBehind : public Archive {
     base.serial = serial_;
     base.commit = id_of(last_);
     base.times = {last_.time, last_.time};
-    put_object(*store_, base.text(), get_object(*store_, first_base_.text()));
+    put_object(*store_, spelled(base), get_object(*store_, spelled(first_base_)));
   }
 
   void commit_at(RecordTime time) {
