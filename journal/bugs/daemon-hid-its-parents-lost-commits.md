@@ -14,6 +14,6 @@ The tester's two scripts pass, the first by all four routes.
 **A bug of that fix,** found by another tester: workers inherited the loss although the daemon had asked about it before it forked them. A child now skips a loss that a nearer ancestor inherited and was told of.
 It still looks past an ancestor that inherited none, since that one may have shared the session that was lost. Test: `DaemonsLostCommit.StopsItsWorkersOnlyUntilItHasAsked`, which failed without this.
 
-**A forgotten ticket counts as lost,** so by reading, a child may be refused though the commit was kept. To act only on `Fate::absent` would hide real losses: once any epoch is forgotten, `History::not_found` gives `Fate::unknown` for those too.
+**A forgotten ticket counts as lost,** so a child may be refused though the commit was kept (`everyday/child-is-refused-over-a-forgotten-ticket`). To act only on `Fate::absent` would hide real losses: once any epoch is forgotten, `History::not_found` gives `Fate::unknown` for those too.
 
 **Cost.** Two calls of `getpid` for each fork, which were not timed. A grandchild's close attaches more often.
