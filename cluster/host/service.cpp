@@ -132,11 +132,6 @@ Service::Service(ServiceOptions options)
   engine_.start_ringing([this] { relay_.ring(); }, [this](const std::string& line) { relay_.log(line); });
 }
 
-void Service::step_down(const std::string& cause) {
-  const ScopeExit stop([&]() noexcept { engine_.stop_leading(); });
-  options_.relay.log(cause + " " + demote_host(home_, engine_));
-}
-
 void Service::take_up_etcd(const std::vector<std::string>& endpoints, const std::string& database) {
   Enrolment enrolment{options_.relay.etcd, database, options_.relay.name, options_.relay.address};
   if (enrolment.etcd.endpoints.empty()) enrolment.etcd.endpoints = endpoints;
@@ -186,9 +181,7 @@ void Service::yield_to_a_later_primary() {
   }
   if (!rival->etcd.empty())
     throw Refused("'" + rival->from + "' has a primary of its own; demote this host, or that primary");
-  if (outranks(*rival)) return;
-  step_down("'" + rival->from + "' is a primary too, and may have been promoted later.");
-  if (rival->epoch > engine_.last().epoch) note_yield(home_, {engine_.last(), rival->epoch});
+  if (!outranks(*rival)) yield_to(home_, engine_, *rival, options_.relay.log);
 }
 
 // Epochs come from clocks, which may be wrong. So a host that has just returned goes on only if it knows that it took the rival's place.
@@ -196,9 +189,9 @@ bool Service::outranks(const Greeting& rival) {
   const Time now = steady_now();
   if (now - std::exchange(rival_seen_at_, now) > rival_patience) rival_met_at_ = now;
   const uint64_t epoch = engine_.last().epoch;
-  if (rival.epoch > epoch) return false;
-  if (has_succeeded(home_, epoch, rival.epoch)) return true;
-  return now >= is_new_until_ && (rival.epoch < epoch || now - rival_met_at_ < rival_patience);
+  if (!may_show_successor(home_, epoch, rival)) return true;
+  return rival.epoch <= epoch && now >= is_new_until_ &&
+         (rival.epoch < epoch || now - rival_met_at_ < rival_patience);
 }
 
 void Service::tend_epochs() {

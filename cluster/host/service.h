@@ -34,7 +34,6 @@ class Service {
 
  private:
   void watch(const std::stop_token& stop);
-  void step_down(const std::string& cause);
   void take_up_etcd(const std::vector<std::string>& endpoints, const std::string& database);
   void enrol_if_due(Time now);
   void yield_to_a_later_primary();

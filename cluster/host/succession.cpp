@@ -50,15 +50,6 @@ void note_epoch(const Home& home, uint64_t epoch) {
   home.replace(epochs_file_name, lines);
 }
 
-bool has_succeeded(const Home& home, uint64_t own_epoch, uint64_t other_epoch) {
-  return other_epoch < own_epoch && std::ranges::count(noted_epochs(home), other_epoch) != 0;
-}
-
-void note_yield(const Home& home, const Yield& yield) {
-  const Point& last = yield.last;
-  home.replace(yield_file_name, concat(last.epoch, " ", last.number, " ", last.digest, " ", yield.to_epoch));
-}
-
 std::optional<Yield> last_yield(const Home& home) {
   std::istringstream words(home.read(yield_file_name).value_or(""));
   Yield yield;
@@ -66,17 +57,27 @@ std::optional<Yield> last_yield(const Home& home) {
   return words ? std::optional(yield) : std::nullopt;
 }
 
-// Epochs come from clocks, which may be wrong. So it yields to any primary whose place it is not known to have taken.
+// Epochs come from clocks, which may be wrong. So that is any primary whose place it is not known to have taken.
+bool may_show_successor(const Home& home, uint64_t own_epoch, const Greeting& theirs) {
+  if (theirs.epoch > own_epoch) return true;
+  return theirs.leads &&
+         (theirs.epoch == own_epoch || std::ranges::count(noted_epochs(home), theirs.epoch) == 0);
+}
+
+void yield_to(const Home& home, RealEngine& engine, const Greeting& theirs, const CopyServer::Log& log) {
+  const ScopeExit stop([&]() noexcept { engine.stop_leading(); });
+  log(printable("'" + theirs.from + "' shows another primary, which may have been promoted later. " +
+                demote_host(home, engine)));
+  const Point last = engine.last();
+  if (theirs.epoch > last.epoch)
+    home.replace(yield_file_name, concat(last.epoch, " ", last.number, " ", last.digest, " ", theirs.epoch));
+}
+
 bool yield_if_replaced(const Home& home, RealEngine& engine, const Greetings& greetings,
                        const CopyServer::Log& log) {
-  const uint64_t epoch = engine.last().epoch;
   for (const auto& [address, theirs] : greetings) {
-    if (!theirs || (theirs->epoch <= epoch && (!theirs->leads || has_succeeded(home, epoch, theirs->epoch))))
-      continue;
-    const ScopeExit stop([&]() noexcept { engine.stop_leading(); });
-    log(printable("'" + theirs->from + "' shows another primary, which may have been promoted later. " +
-                  demote_host(home, engine)));
-    if (theirs->epoch > epoch) note_yield(home, {engine.last(), theirs->epoch});
+    if (!theirs || !may_show_successor(home, engine.last().epoch, *theirs)) continue;
+    yield_to(home, engine, *theirs, log);
     return true;
   }
   return false;

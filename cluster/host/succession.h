@@ -13,17 +13,18 @@ std::string demote_host(const Home& home, RealEngine& engine);
 
 // Notes an epoch that this host has followed or led.
 void note_epoch(const Home& home, uint64_t epoch);
-// Whether this host's epoch began after that one, whatever the clocks said.
-bool has_succeeded(const Home& home, uint64_t own_epoch, uint64_t other_epoch);
+// Whether a host that greets so may be a later primary than this one, or follow such.
+bool may_show_successor(const Home& home, uint64_t own_epoch, const Greeting& theirs);
 
 // This host stepped down after that commit, for the primary of a later epoch. Its archiver passes that on.
 struct Yield {
   Point last;
   uint64_t to_epoch = 0;
 };
-void note_yield(const Home& home, const Yield& yield);
 std::optional<Yield> last_yield(const Home& home);
-// Demotes this primary if a greeting shows a later one, and says whether it did.
+// Demotes this primary, and notes that.
+void yield_to(const Home& home, RealEngine& engine, const Greeting& theirs, const CopyServer::Log& log);
+// Does so if a greeting may show a successor, and says whether it did.
 bool yield_if_replaced(const Home& home, RealEngine& engine, const Greetings& greetings,
                        const CopyServer::Log& log);
 

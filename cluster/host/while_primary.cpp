@@ -16,6 +16,7 @@
 #include "host/glance.h"
 #include "host/home.h"
 #include "net/relay.h"
+#include "platform/output.h"
 #include "wharf/wharf.h"
 
 namespace wharf::cluster {
@@ -155,8 +156,7 @@ std::optional<int> run_on(const std::filesystem::path& path, Database database, 
     bool is_there = false;
     return !witness.is_handle_dead() && succeeds([&] {
       refuse_if_overwritten(pager.log().region());
-      const auto named = platform::File::open(platform::resolve_path(path.string()), platform::Access::read);
-      is_there = named && named->status().identity == pager.files().main().status().identity;
+      is_there = is_name_of(platform::resolve_path(path.string()), pager.files().main()) == true;
     }) && is_there;
   };
   const auto leads = [&] {

@@ -38,6 +38,11 @@ inline bool may_get_rows(Placed placed, bool is_more_open_than_source) {
 // Gives each of two files the other's name, in one step. False if either is missing, or the file system cannot do that.
 [[nodiscard]] bool exchange_names(const Path& one, const Path& other);
 std::optional<FileIdentity> identity_at(const Path& path);  // of whatever has that name
+// None if nothing has that name.
+inline std::optional<bool> is_name_of(const Path& path, const File& file) {
+  const std::optional<FileIdentity> named = identity_at(path);
+  return named ? std::optional(named == file.status().identity) : std::nullopt;
+}
 
 // For a file or folder that has lost its last name, before its descriptor is closed. It does something only
 // on ext4 with no journal. There the inode would stay live on the disk, and after a power cut claim blocks that other files have been given.
