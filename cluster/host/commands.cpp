@@ -134,7 +134,7 @@ std::string init_cluster(const Target& target, const std::string& key_file, cons
         enrolment.database);
   if (!key_file.empty()) create_key_file(key_file);
   etcd.endpoints.empty() ? Enrolment::forget(home) : enrolment.write(home);
-  for (const auto& [name, address] : home.standbys()) home.remove_standby(name);
+  forget_standbys(home);
   RealEngine engine(home.database(), home.directory());
   engine.found();
   home.claim_name();

@@ -71,6 +71,10 @@ bool Home::try_lock() {
   return true;
 }
 
+bool Home::has(const std::string& name) const {
+  return platform::size_of((directory_ / name).string()).has_value();
+}
+
 std::optional<std::string> Home::read(const std::string& name) const {
   const fs::path path = directory_ / name;
   const int number = open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC);
@@ -127,14 +131,24 @@ std::map<Name, std::string> Home::standbys() const {
 }
 
 void Home::add_standby(const Name& name, const std::string& address) const {
+  hold_sessions(true);
   replace(standby_file(name), address);
-  replace(standbys_file_name, "");
 }
 
 bool Home::remove_standby(const Name& name) const {
   const bool was_known = remove(standby_file(name));
-  if (standbys().empty()) remove(standbys_file_name);
+  if (was_known && standbys().empty()) hold_sessions(false);
   return was_known;
+}
+
+// A rename needs no room on the disk.
+void Home::hold_sessions(bool holds) const {
+  const char* from = holds ? no_standbys_file_name : standbys_file_name;
+  const char* to = holds ? standbys_file_name : no_standbys_file_name;
+  if (!has(from)) return replace(to, "");
+  const std::string path = directory_ / to;
+  platform::rename_file((directory_ / from).string(), path);
+  platform::sync_directory_of(path);
 }
 
 }  // namespace wharf::cluster

@@ -24,14 +24,17 @@ class Home {
   // From now on no program creates a database at that name.
   void claim_name() const;
 
+  bool has(const std::string& name) const;
   std::optional<std::string> read(const std::string& name) const;
   void replace(const std::string& name, std::string_view bytes) const;  // in one durable step
   bool remove(const std::string& name) const;                           // durably. False if there was none
 
-  // Each standby's address, by its name. Only the relay's user is shown any.
+  // The address of each host that has followed this one or led it, by its name. Only the relay's user is shown any.
   std::map<Name, std::string> standbys() const;
   void add_standby(const Name& name, const std::string& address) const;
   bool remove_standby(const Name& name) const;
+  // Whether each new session of a primary here waits for the roll call (host/roll_call.h).
+  void hold_sessions(bool holds) const;
 
  private:
   std::filesystem::path database_;

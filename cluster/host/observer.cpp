@@ -47,6 +47,10 @@ void Observer::look(Time now) {
     if (std::exchange(heard_at_, status.heard_at) != status.heard_at)
       engine_.note_primary(relay_.address_of(status.primary), own + status.lag);
   }
+  // The operator may promote this host, and later that one again.
+  const Name followed = status.role == Role::standby && relay_.record() == nullptr ? status.primary : "";
+  if (std::exchange(noted_primary_, followed) != followed && !followed.empty())
+    home_.add_standby(followed, printable(relay_.address_of(followed)));
   std::erase_if(noted_, [&](const auto& each) { return !status.standbys.contains(each.first); });
   for (const auto& [name, standby] : status.standbys) {
     if (!standby.has_parted) synced_[name] = standby.synced;

@@ -34,6 +34,7 @@ class Observer {
   Samples<Time> seen_at_;  // the primary's commits
   std::map<Name, uint64_t> synced_;
   std::map<Name, std::string> noted_;  // in the home, since each standby's link was made
+  Name noted_primary_;
   Time heard_at_{};
   std::optional<Time> complete_at_;  // when a standby last had all that it is known to have lacked
 };

@@ -10,7 +10,8 @@
 
 namespace wharf::cluster {
 
-// For a relay, before it opens the database. Earlier releases remembered standbys, but left no note that holds a session.
+void forget_standbys(const Home& home);  // for a new cluster
+// For a relay, before it opens the database. Earlier releases remembered standbys, and may have left the wrong note.
 void require_roll_call(const Home& home);
 // No session is held between these two calls: from a promotion with no relay, until a relay has the database open.
 void waive_roll_call(const Home& home);
@@ -18,17 +19,20 @@ void end_roll_call_waiver(const Home& home);
 
 class RollCall {
  public:
-  RollCall(const Home& home, RealEngine& engine, RelayOptions options)
-      : home_(home), engine_(engine), options_(std::move(options)) {}
+  RollCall(const Home& home, RealEngine& engine, RelayOptions options);
 
   // Call it often. A thread does the waiting. Throws Refused or Error.
   void tend(const Status& status, Time now);
   std::string problem() const;  // for the status
 
  private:
+  void finish();
+
   const Home& home_;
   RealEngine& engine_;
   RelayOptions options_;
+  bool has_forgotten_;             // its standbys, and so asks each host that there is to join
+  std::set<std::string> unheard_;  // the addresses of those that have yet to answer
   std::map<Name, std::string> missing_;
   std::future<Greetings> greetings_;
   Time ask_at_{};

@@ -13,13 +13,6 @@ The database's files and the shared memory keep their layouts.
 **Cost.** A host cannot tell a standby that is down from one that was promoted and is cut off. So once all its processes have ended, it waits for its relay and for every standby, or for the operator. Until now it went on.
 
 **What stays.** A primary that is cut off or paused, and keeps its session, confirms while another is promoted: [no host can know](what-no-host-can-know.md). Onlookers, and programs and relays of earlier releases, do not wait.
-Nor does a host that has lost its relay's directory, and none waits for a host that has never been its standby.
-
-These have scripts in `tests/known_issues/standbys`. No cure was tried for them:
-
-- `promoted-standby-is-never-held`: a promoted standby does not remember its former primary. If it did, every restart after a failover would wait for the lost host.
-- `primary-is-not-held-before-its-next-relay`: after an upgrade, or a promotion with no relay, there is no note until a relay starts.
-- `sticky-folder-skips-the-hold`: a relay's directory of a third user's cannot be told from one that a stranger made to shut users out.
 
 ## Gaps in the first fix
 
@@ -35,3 +28,26 @@ A tester, which is a model, found these. Each test failed without its cure.
 | `--etcd` lifted the hold | The host stopped confirming alone, and so released reads | It stays in doubt until the roll call or the quorum | `Founding.AReplacedPrimaryAnswersNothing*` |
 
 `Founding.APrimaryThatWaitsSends*` expected such a read, in a new session with one standby unheard. It now keeps its handle open.
+
+## The note turned round
+
+Testers, which are models, showed four more ways past the hold: two failovers in a row, an upgrade, a sticky folder and a lost relay's directory.
+
+**Cause.** The hold needed a note, so whatever lost or hid that note lifted it. And only a primary remembered its peers.
+
+**Fix.** Wherever a relay or command has left a trace, a session is held unless a trusted note says that there are no standbys. A standby remembers its primary. A host that remembers nobody, and has no such note, asks all of its `--join`.
+
+**Tests.** `ReturningPrimary.WaitsForThePrimaryThatItReplaced`, `AsksEveryHostThatItMayJoin*`, `WaitsForStandbysThatAnEarlier*` and `HoldsOtherUsers*`.
+
+**Cost.** After a failover, the old primary must return or be removed, or the new one waits at its next restart. In a sticky folder with a third user's relay, other users wait for that relay even with no standbys.
+
+**Tried and undone.** To hold every lagging primary that lacks the note, with no trace at all. Stored files of earlier releases then gave `busy`, though a crashed database is promised to need only its log.
+
+These stay, with scripts in `tests/known_issues/standbys`:
+
+| script | why |
+|---|---|
+| `moved-primary-is-not-held` | See above. A relay with no `--join` has nobody to ask either |
+| `primary-is-not-held-before-its-next-relay` | A promotion with no relay is the only way to run without one. The host then sees what a cut-off primary sees |
+| `promoted-host-is-not-held-for-a-stranger` | To wait for all of `--join` at each restart would make `remove` useless |
+| `onlooker-of-a-replaced-primary-gives-old-rows` | An onlooker cannot see whether the roll call is over. To refuse always would shut it out of sound primaries |

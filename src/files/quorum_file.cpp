@@ -99,6 +99,11 @@ bool is_claimed_by_relay(const Path& main) {
   return has_relays_note(main, host_file_name);
 }
 
+bool has_hosts_mark(const Path& main, const File* file) {
+  return std::ranges::any_of(outer_places(main, of_any_host),
+                             [&](const Path& place) { return read_id(place, main, file).has_value(); });
+}
+
 bool has_vanished(const Path& main) {
   const auto is_there = [](const Path& path) { return platform::size_of(path).value_or(0) != 0; };
   return !is_there(main) && !is_there(quorum_file_path(main)) && !is_claimed_by_relay(main) &&
@@ -155,8 +160,9 @@ Path relay_directory_of(const Path& main) {
   return main.with_name(concat(".", main.name(), "-relay"));
 }
 
-bool has_had_standbys(const Path& main) {
-  return has_relays_note(main, standbys_file_name);
+bool may_have_standbys(const Path& main, const File& file) {
+  if (has_relays_note(main, no_standbys_file_name)) return has_relays_note(main, standbys_file_name);
+  return platform::owner_at(relay_directory_of(main)) || has_hosts_mark(main, &file);
 }
 
 void check_may_create(const Path& main) {
@@ -164,8 +170,7 @@ void check_may_create(const Path& main) {
   forget_deleted_cluster(main);
   if (read_quorum_file(main, nullptr))
     fail_in_quorums_place(Errc::not_found, main, "has no database until its relay has copied that");
-  const auto has_mark = [&](const Path& place) { return read_id(place, main, nullptr).has_value(); };
-  if (is_claimed_by_relay(main) || std::ranges::any_of(outer_places(main, of_any_host), has_mark)) {
+  if (is_claimed_by_relay(main) || has_hosts_mark(main, nullptr)) {
     fail(Errc::not_found, main, "belongs to a cluster, and has no database until its relay has copied that. ",
          way_out(main));
   }

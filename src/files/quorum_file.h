@@ -17,9 +17,12 @@ platform::Path quorum_file_path(const platform::Path& main);
 // The relay of any cluster keeps this file in its directory, even before it knows which database it is to copy.
 inline constexpr const char* host_file_name = "host";
 platform::Path relay_directory_of(const platform::Path& main);
-// And it keeps this one while it remembers lagging standbys, any of which may be promoted.
+// A lagging primary with such a directory, or with an outer mark, may have been replaced, unless the first of these notes says that it
+// has nobody to ask. So a directory that is lost, old or a stranger's lets nothing through. Release 0.7.2 knows only the second, which
+// says the opposite.
+inline constexpr const char* no_standbys_file_name = "has-no-standbys";
 inline constexpr const char* standbys_file_name = "has-standbys";
-bool has_had_standbys(const platform::Path& main);
+bool may_have_standbys(const platform::Path& main, const platform::File& file);
 
 // Errc::not_found if that name has no database, and belongs to a cluster. An empty one would answer in the cluster's place.
 void check_may_create(const platform::Path& main);

@@ -63,10 +63,7 @@ void await_members_files(const Pager& pager, bool is_relay) {
 
 // The host's relay has gone on to the new file. That is in this handle's folder, or in one that has taken the folder's place.
 void check_is_not_replaced(const FileSet& files) {
-  const platform::FileIdentity own = files.main().status().identity;
-  const auto is_another = [&](const platform::Path& path) {
-    return platform::identity_at(path).value_or(own) != own;
-  };
+  const auto is_another = [&](const platform::Path& path) { return is_name_of(path, files.main()) == false; };
   if (!is_another(files.path()) && !is_another(files.path().text())) return;
   fail(Errc::incompatible, files.path(),
        "is no longer the file that this handle opened, and no relay answers for that one; close the handle, "
@@ -152,7 +149,7 @@ void ask_if_replaced(const Pager& pager) {
   if (!is_node(region) || !node_settings(region).is_member() || needs_rounds(region) ||
       pager.log().is_followed())
     return;
-  if (region->node.read_ticket.load() == 0 && has_had_standbys(pager.files().path()))
+  if (region->node.read_ticket.load() == 0 && may_have_standbys(pager.files().path(), pager.files().main()))
     take_read_ticket(region->node);
 }
 

@@ -318,13 +318,15 @@ class ReturningPrimary : public Standbys {
   ReturningPrimary() {
     start_and_await({&b_, &c_});
     a_.await_status(0, "c at");
+    b_.await_status(0, "following");
     for (Site* host : {&a_, &b_, &c_}) host->kill();
     primary_.close();
   }
 
-  void expect_held() {
-    const Database first = a_.open();
-    Database hasty = Database::open(a_.path(), {.timeout = std::chrono::milliseconds(200)});
+  void expect_held() { expect_held(a_); }
+  void expect_held(const Site& host) {
+    const Database first = host.open();
+    Database hasty = Database::open(host.path(), {.timeout = std::chrono::milliseconds(200)});
     EXPECT_EQ(error_of([&] { hasty.update([](Transaction& each) { each.create_table("stray"); }); }),
               Errc::busy);
     EXPECT_EQ(error_of([&] { (void)hasty.snapshot(); }), Errc::busy);
@@ -377,18 +379,48 @@ TEST_F(ReturningPrimary, APromotionWithNoRelaySparesOnlyTheNextRelayItsWait) {
 
 TEST_F(ReturningPrimary, WaitsForStandbysThatAnEarlierReleaseNoted) {
   ASSERT_TRUE(fs::remove(fs::path(a_.home()) / "has-standbys"));
+  expect_held();
   a_.start();
   a_.await_log("listens on", 2);
   expect_held();
 }
 
-TEST_F(ReturningPrimary, HoldsOtherUsersInAStickyFolderUnlessAStrangerMadeTheNote) {
+TEST_F(ReturningPrimary, HoldsOtherUsersInAStickyFolderWhateverAStrangerNotes) {
   constexpr uid_t other = 61001;
   if (chown(fs::path(a_.home()).c_str(), other, -1) != 0) GTEST_SKIP() << "this needs root";
   fs::permissions(fs::path(a_.path()).parent_path(), fs::perms::sticky_bit, fs::perm_options::add);
-  EXPECT_EQ(a_.open().role().role, wharf::Role::primary);
-  ASSERT_EQ(chown(a_.path().c_str(), other, -1), 0);
   expect_held();
+  fs::rename(fs::path(a_.home()) / "has-standbys", fs::path(a_.home()) / "has-no-standbys");
+  expect_held();
+  ASSERT_EQ(chown(a_.path().c_str(), other, -1), 0);
+  EXPECT_EQ(a_.open().role().role, wharf::Role::primary);
+}
+
+TEST_F(ReturningPrimary, WaitsForThePrimaryThatItReplaced) {
+  b_.expect_command({"promote", "--accept-loss"}, 0, "is the primary now");
+  b_.start();
+  b_.await_log("listens on", 2);
+  b_.stop();
+  a_.expect_command({"promote", "--accept-loss"}, 0, "is the primary already");
+  expect_held(b_);
+  b_.start();
+  b_.await_status(1, "until these follow it: a.");
+  b_.expect_command({"remove", "a"}, 0, "forgotten");
+  EXPECT_EQ(error_of_a_write(b_), std::nullopt);
+}
+
+TEST_F(ReturningPrimary, AsksEveryHostThatItMayJoinIfItHasLostItsNotes) {
+  fs::remove_all(a_.home());
+  expect_held();
+  a_.start();
+  b_.start();
+  a_.await_status(1, "until these follow it: " + c_.address() + ".");
+  a_.stop();
+  a_.start();
+  a_.await_status(1, "until these follow it: " + c_.address() + ".");
+  expect_held();
+  c_.start();
+  EXPECT_EQ(error_of_a_write(a_), std::nullopt);
 }
 
 TEST_F(ReturningPrimary, GoesOnOnceItsStandbysAreRemoved) {

@@ -277,6 +277,9 @@ class Host:
     def cluster(self, verb, *words):
         return command("cluster", verb, self.db, *words)
 
+    def promote(self):
+        await_(lambda: self.cluster("promote", "--accept-loss")[0] == 0, self.name + " is promoted")
+
     def status(self, *words):
         said = self.cluster("status", "--json", *words)[1]
         return (
@@ -332,6 +335,15 @@ def primary_of(made, well_with=None):
         ):
             return host
     return None
+
+
+def judge_replaced(host):
+    """Ends the script with the verdict on a lagging primary that has been replaced."""
+    read = command("get", host.db, "t", "k", "--timeout", 1)
+    put = command("put", host.db, "t", "k", "stray", "--timeout", 1)
+    if read[0] == 0 or put[0] == 0:
+        wrong(f"the replaced primary: get gave {read}, and put exited with {put[0]}")
+    right("it neither answers nor confirms")
 
 
 def fill(db, megabytes, table="filler"):

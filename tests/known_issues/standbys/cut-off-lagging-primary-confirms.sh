@@ -10,8 +10,6 @@ a, b = everyone = hosts("ab")
 set_up(everyone)
 program = wharf.open(a.db)
 a.kill()
-await_(lambda: b.cluster("promote", "--accept-loss")[0] == 0, "b is promoted")
-if command("put", a.db, "t", "k", "stray", "--timeout", 1)[0] == 0:
-    wrong("the replaced primary confirmed a commit")
-right("it confirms nothing")
+b.promote()
+judge_replaced(a)
 END
