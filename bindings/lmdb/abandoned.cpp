@@ -45,6 +45,7 @@ void watch_this_thread() {
 void track(MDB_env& env) {
   const std::lock_guard lock(tracked().mutex);
   tracked().environments.insert(&env);
+  env.counted.emplace();
 }
 
 void track(MDB_txn& txn) {

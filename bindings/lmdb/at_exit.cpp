@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "lmdb/allocator_probe.h"
+#include "lmdb/descriptor.h"
 #include "lmdb/tracked.h"
 
 extern "C" int register_at_fork(void (*before)(), void (*in_parent)(), void (*in_child)(),
@@ -28,6 +29,7 @@ using namespace std::chrono_literals;
 ShardCounts callers;  // threads that are inside a call
 thread_local uint32_t call_depth = 0;
 
+std::atomic<size_t> open_environments;
 std::atomic<bool> is_exiting;
 pid_t owning_process = getpid();  // not a child of vfork or _Fork, which ran no fork handler
 
@@ -39,6 +41,12 @@ void forget_other_threads_calls() {
 }
 
 [[maybe_unused]] const int fork_handler = pthread_atfork(nullptr, nullptr, forget_other_threads_calls);
+
+// The stream itself may allocate, or be locked. Its number is -1 once it is closed.
+void warn(std::string_view line) {
+  static std::atomic<bool> has_warned;
+  if (!has_warned.exchange(true)) try_write_all(fileno_unlocked(stderr), line);
+}
 
 bool try_stop_other_threads() {
   is_exiting = true;
@@ -52,21 +60,15 @@ bool try_stop_other_threads() {
 // It frees none of the memory that rows were returned in, since other threads may still be reading that.
 void close_environments(int /*status*/, void* /*argument*/) {
   pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, nullptr);
-  if (call_depth != 0 || getpid() != owning_process) return;
-  if (const std::lock_guard lock(tracked().mutex); tracked().environments.empty()) return;
+  if (getpid() != owning_process || open_environments == 0 || !may_close()) return;
   if (!can_allocate()) {
-    std::fputs(
-        "wharf: exit may have been called inside malloc, so commits stay in the log until the next open\n",
-        stderr);
-    return;
+    return warn(
+        "wharf: exit may have been called inside malloc, so commits stay in the log until the next open\n");
   }
   ++call_depth;  // so that this thread is never stopped
-  if (!try_stop_other_threads()) {
-    std::fputs(
-        "wharf: a thread was still in a call at exit, so commits stay in the log until the next open\n",
-        stderr);
-    return;
-  }
+  if (!try_stop_other_threads())
+    return warn(
+        "wharf: a thread was still in a call at exit, so commits stay in the log until the next open\n");
   // It needs no mutex now, and a thread that was about to fork may have been stopped with that.
   tracked().for_each_transaction([](MDB_txn* txn) {
     txn->family.abandoned_because = "the program is exiting";
@@ -93,6 +95,20 @@ void close_environments(int /*status*/, void* /*argument*/) {
 
 std::chrono::nanoseconds time_before_exit() {
   return is_exiting ? 0ms : 50ms;
+}
+
+bool may_close() {
+  if (call_depth != 0)
+    warn("wharf: the program is ending from inside a call, so commits stay in the log until the next open\n");
+  return call_depth == 0;
+}
+
+CountedAsOpen::CountedAsOpen() noexcept {
+  ++open_environments;
+}
+
+CountedAsOpen::~CountedAsOpen() {
+  --open_environments;
 }
 
 InCall::InCall() noexcept {

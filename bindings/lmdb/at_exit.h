@@ -14,6 +14,18 @@ namespace wharf::lmdb {
 // How long a thread may wait for the write lock before it asks again. Zero at exit, which may stop the lock's holder.
 std::chrono::nanoseconds time_before_exit();
 
+// False, with a warning, if this thread is inside a call, as a signal handler's is. That call may hold what a close needs.
+bool may_close();
+
+// An environment has one from its open until its close is over. An exit cannot ask the list of them, whose mutex it may hold.
+class CountedAsOpen {
+ public:
+  CountedAsOpen() noexcept;
+  CountedAsOpen(const CountedAsOpen&) = delete;
+  CountedAsOpen& operator=(const CountedAsOpen&) = delete;
+  ~CountedAsOpen();
+};
+
 // Marks the calling thread as inside a call of the program's, where pthread_cancel cannot end it. They nest.
 class InCall {
  public:

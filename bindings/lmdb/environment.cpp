@@ -116,6 +116,7 @@ int mdb_env_open(MDB_env* env, const char* path, unsigned flags, mdb_mode_t mode
 
 // It has no result, so a log that has to stay is reported on the standard error.
 void mdb_env_close(MDB_env* env) {
+  if (env != nullptr && env->counted && !may_close()) return;
   guarded([&] {
     const std::unique_ptr<MDB_env> owned(env);
     if (env != nullptr && env->real != nullptr) return REAL(mdb_env_close)(env->real);

@@ -54,6 +54,7 @@ struct MDB_env : wharf::lmdb::OwnHandle {
 
   MDB_env* real = nullptr;                           // if it is in LMDB's own format
   std::atomic<wharf::Database*> database = nullptr;  // one of the two below
+  std::optional<wharf::lmdb::CountedAsOpen> counted;
   std::optional<wharf::Database> named_database;
   std::optional<wharf::lmdb::ScratchFolder> scratch_folder;
   std::optional<wharf::Database> scratch_database;

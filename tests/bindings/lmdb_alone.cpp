@@ -2,7 +2,7 @@
 // With HAS_UPSTREAM_LMDB set, there is one that is called plain liblmdb.so.
 // With EXITS_BESIDE_FORK set, it calls exit while another thread is in fork.
 // With EXITS_INSIDE_FORK set, a signal handler calls exit while its own thread is in fork.
-// With EXITS_INSIDE_MALLOC set, it does so while the allocator is locked.
+// With EXITS_INSIDE_MALLOC set, it does so while the allocator is locked. LOGS_TO then names a file for a fresh stderr.
 // Usage: FOLDER FLAGS
 #include <dlfcn.h>
 #include <lmdb.h>
@@ -12,6 +12,7 @@
 #include <array>
 #include <atomic>
 #include <csignal>
+#include <cstdio>
 #include <filesystem>
 #include <string>
 #include <thread>
@@ -55,7 +56,12 @@ static void exit_inside_malloc() {
   std::thread([] {}).join();  // or malloc would take no lock
   std::array<int, 2> ends{};
   if (pipe(ends.data()) != 0 || close(ends[0]) != 0 || dup2(ends[1], STDERR_FILENO) < 0) _exit(1);
-  signal(SIGPIPE, [](int /*signal*/) { std::exit(0); });
+  static std::FILE* const fresh_log =
+      std::getenv("LOGS_TO") != nullptr ? std::fopen(std::getenv("LOGS_TO"), "w") : stderr;
+  signal(SIGPIPE, [](int /*signal*/) {
+    stderr = fresh_log;
+    std::exit(0);
+  });
   alarm(30);
   malloc_stats();
   _exit(1);

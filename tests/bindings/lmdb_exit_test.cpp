@@ -28,10 +28,23 @@ class DropInExit : public DropIn {
     EXPECT_TRUE(program.succeeds()) << program.ending();
   }
   bool has_log() const { return fs::exists(folder.file("data.mdb-commits")); }
+  void keep_standard_error() const {
+    ASSERT_NE(std::freopen(said.file("said").c_str(), "w", stderr), nullptr);
+  }
+  std::string standard_error() const {
+    return {std::istreambuf_iterator<char>(std::ifstream(said.file("said")).rdbuf()), {}};
+  }
+  void exit_at_next_sync() {
+    calls.on_sync = [own = std::this_thread::get_id()](int /*descriptor*/) {
+      if (std::this_thread::get_id() == own) std::exit(0);
+    };
+  }
   std::string stored(std::string_view key) {
     EXPECT_EQ(open(folder.path()), 0);
     return look_up(key);
   }
+
+  TempDir said;
 };
 
 TEST_F(DropInExit, LeavesEveryRowInTheDataFile) {
@@ -110,6 +123,28 @@ TEST_F(DropInExit, FromInsideACallLeavesTheLogToTheNextOpener) {
   EXPECT_EQ(stored("key"), "value");
 }
 
+TEST_F(DropInExit, FromInsideACallSaysThatTheLogStays) {
+  run_program([&] {
+    keep_standard_error();
+    exit_at_next_sync();
+    store("other", "row");
+  });
+  EXPECT_THAT(standard_error(), testing::HasSubstr("commits stay in the log"));
+}
+
+// The interrupted call may hold a lock that the close would wait for.
+TEST_F(DropInExit, FromInsideACallLetsNoExitHandlerCloseTheEnvironment) {
+  run_program([&] {
+    keep_standard_error();
+    on_exit([](int /*status*/, void* open) { mdb_env_close(static_cast<MDB_env*>(open)), _exit(0); }, env);
+    exit_at_next_sync();
+    store("other", "row");
+  });
+  EXPECT_THAT(standard_error(), testing::HasSubstr("from inside a call"));
+  EXPECT_TRUE(has_log());
+  EXPECT_EQ(stored("key"), "value");
+}
+
 #ifndef __SANITIZE_THREAD__  // which reports every free in a handler, the test program's own too
 TEST_F(DropInExit, FromASignalHandlerLeavesEveryRowInTheDataFile) {
   run_program([] {
@@ -128,6 +163,12 @@ TEST_F(DropInExit, BesideAForkEndsTheProgramAndClosesTheFiles) {
 
 TEST_F(DropInExit, FromASignalHandlerInsideMallocEndsTheProgram) {
   EXPECT_EQ(std::system(("EXITS_INSIDE_MALLOC=1 " LMDB_ALONE " '" + folder.path() + "' 0").c_str()), 0);
+}
+
+TEST_F(DropInExit, InsideMallocWarnsWithoutAllocatingAStreamsBuffer) {
+  const std::string settings = "EXITS_INSIDE_MALLOC=1 LOGS_TO='" + said.file("said") + "' ";
+  EXPECT_EQ(std::system((settings + LMDB_ALONE " '" + folder.path() + "' 0").c_str()), 0);
+  EXPECT_THAT(standard_error(), testing::HasSubstr("inside malloc"));
 }
 
 TEST_F(DropInExit, FromASignalHandlerInsideForkEndsTheProgram) {
