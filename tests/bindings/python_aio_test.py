@@ -6,6 +6,7 @@ import subprocess
 import tempfile
 import threading
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 from unittest import mock
@@ -301,6 +302,21 @@ class Aio(unittest.IsolatedAsyncioTestCase):
             self.assertFalse(waiter.done())
         with self.assertRaises(wharf.WaitInterruptedError):
             await waiter
+
+    async def test_a_cancelled_open_stops_waiting_for_the_cluster(self):
+        subprocess.run([os.environ["SET_ROLE"], self.path, "cut-off"], check=True)
+        has_begun, real_open = threading.Event(), wharf.open
+
+        def announce_and_open(*arguments: Any, **options: Any) -> wharf.Database:
+            has_begun.set()
+            return real_open(*arguments, **options)
+
+        asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(1))
+        with mock.patch("wharf.open", announce_and_open):
+            opening = await self.start(wharf.aio.open(self.path, timeout=60))
+            self.assertTrue(has_begun.wait(120))
+        opening.cancel()
+        await asyncio.wait_for(asyncio.to_thread(lambda: None), 30)
 
     async def test_a_wait_keeps_the_key_that_it_was_called_with(self):
         key = bytearray(b"a")

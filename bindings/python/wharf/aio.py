@@ -34,13 +34,22 @@ _FLUSH_SECONDS_MAX = 1
 
 async def open(path: str | bytes | os.PathLike[str] | os.PathLike[bytes], **options: Any) -> "Database":
     """Open a database for the running loop, with the options of wharf.open."""
+    stop_request: list[None] = []
 
     def open_and_settle() -> wharf.Database:
-        blocking = wharf.open(path, **options)
-        blocking._settle()
-        return blocking
+        _heed_stop_request(stop_request)
+        try:
+            blocking = wharf.open(path, **options)
+            blocking._settle()
+            return blocking
+        finally:
+            _heed_stop_request(None)
 
-    return Database(await asyncio.to_thread(open_and_settle))
+    try:
+        return Database(await asyncio.to_thread(open_and_settle))
+    except asyncio.CancelledError:
+        stop_request.append(None)
+        raise
 
 
 def _frozen(argument: Any) -> Any:
