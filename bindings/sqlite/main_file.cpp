@@ -1,9 +1,11 @@
 #include "sqlite/main_file.h"
 
+#include <cstdio>
 #include <cstring>
 #include <utility>
 
 #include "api/for_bindings.h"
+#include "common/environment.h"
 #include "sqlite/errors.h"
 #include "sqlite/files.h"
 
@@ -28,12 +30,26 @@ MainFile::MainFile(const char* path, int flags)
       file_(path_),
       modes_(path) {
   const bool never_locks = sqlite3_uri_boolean(path, "immutable", 0) != 0;
-  if (never_locks) file_.open(snapshot_.emplace(handle_.database().snapshot()));
+  if (never_locks) file_.open(snapshot_.emplace(take_snapshot()));
 }
 
 MainFile::~MainFile() {
   take_writer();
   remove_super_journal();
+}
+
+// No connection's lock holds up a snapshot, so here "database is locked" does not say it all.
+Snapshot MainFile::take_snapshot() {
+  try {
+    return handle_.database().snapshot();
+  } catch (const Error& error) {
+    if (error.code() == Errc::busy && !std::exchange(has_explained_busy_, true)) {
+      const bool may_help = handle_.database().role().role != Role::lone && !local_reads_from_environment();
+      std::fprintf(stderr, "wharf: %s%s\n", error.what(),
+                   may_help ? " (WHARF_LOCAL_READS=1 asks for local reads)" : "");
+    }
+    throw;
+  }
 }
 
 void MainFile::remove_super_journal() {
@@ -46,8 +62,7 @@ void MainFile::with_view(const auto& use) {
   if (snapshot_) return use(*snapshot_);
   if (level_ != SQLITE_LOCK_NONE)
     throw Error(Errc::io, path_ + ": this query's transaction could not be ended; run the query again");
-  Snapshot brief =
-      connection_ == nullptr ? snapshot_needing_no_host(handle_.database()) : handle_.database().snapshot();
+  Snapshot brief = connection_ == nullptr ? snapshot_needing_no_host(handle_.database()) : take_snapshot();
   file_.open(brief);
   use(brief);
 }
@@ -122,7 +137,7 @@ int MainFile::begin() {
 }
 
 void MainFile::begin_reading() {
-  Snapshot snapshot = handle_.database().snapshot();
+  Snapshot snapshot = take_snapshot();
   file_.open(snapshot);
   snapshot_ = std::move(snapshot);
 }

@@ -43,6 +43,7 @@ class MainFile {
 
  private:
   int begin();
+  Snapshot take_snapshot();
   void begin_reading();
   bool begin_reading_if_standby();
   bool is_query_only() const;
@@ -73,6 +74,7 @@ class MainFile {
   // At most one of these is set.
   std::optional<Snapshot> snapshot_;
   std::optional<Transaction> writer_;
+  bool has_explained_busy_ = false;
   int level_ = SQLITE_LOCK_NONE;
   std::optional<std::chrono::steady_clock::time_point> guessed_at_;  // that this transaction will write
   std::string journal_;  // serves only savepoints and rollbacks, so it need not outlive the process

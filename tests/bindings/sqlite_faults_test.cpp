@@ -117,6 +117,24 @@ TEST_F(Faults, AnOpenDoesNotWaitToHearOfAHostsLastCommits) {
   EXPECT_NO_THROW(connect(100));
 }
 
+TEST_F(Faults, AnOnlookerOnAClustersHostIsToldOnceWhyItCannotRead) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root can become another user";
+  Child relay([&] { execl(WHARF_SET_ROLE, WHARF_SET_ROLE, dir_.file().c_str(), "cut-off", nullptr); });
+  ASSERT_TRUE(relay.succeeds());
+  ASSERT_EQ(chmod(dir_.path().c_str(), 0755), 0);
+  ASSERT_EQ(chmod(dir_.file().c_str(), 0644), 0);
+  EXPECT_TRUE(Child([&] {
+                ASSERT_EQ(setuid(61001), 0);
+                testing::internal::CaptureStderr();
+                const SqlConnection sql = connect(0);
+                for (int query = 0; query < 3; ++query)
+                  EXPECT_EQ(code_of(sql, "select n from t"), SQLITE_BUSY);
+                const std::string said = testing::internal::GetCapturedStderr();
+                EXPECT_THAT(said, testing::HasSubstr("WHARF_LOCAL_READS=1"));
+                EXPECT_EQ(std::ranges::count(said, '\n'), 1) << said;
+              }).succeeds());
+}
+
 TEST_F(Faults, AnOpenBeforeAStandbysFirstCopyCreatesNothing) {
   std::filesystem::create_directory(dir_.file(".new-relay"));
   std::ofstream(dir_.file(".new-relay/host")).flush();
