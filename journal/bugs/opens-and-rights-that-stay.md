@@ -10,6 +10,8 @@ So whatever removes the rows in the first history loses a confirmed commit in th
 
 Only a new format could differ, by encrypting the log with a key that is in the main file alone. That would not help the logs that exist.
 
+[Another page](bad-page-keeps-its-neighbours-erased-rows.md#where-erased-rows-still-stay) has the reasons for an archive's log, and for damage.
+
 ## A reader can lock writers out
 
 `rights/reader-locks-writers-out`. Linux gives a shared lock on any byte, and either kind of `flock`, to anyone who may read a file. So a reader can block each exclusive lock on the main file and imitate each shared one,
