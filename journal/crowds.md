@@ -49,7 +49,7 @@ grow the main file at once. The sixth has 16 ms, for a reason that was not found
 
 ## What is left
 
-**Thousands that are killed at once stop the others for 1 to 1.5 s.** The first guess was the snapshots, each of which made a lock call for every cut lifeline. They now take turns, and that was not timed again.
+**Thousands that are killed at once stop the others for 1 to 1.5 s** (`admitted/thousands-killed-at-once-hold-up-commits`). The first guess was the snapshots, each of which made a lock call for every cut lifeline. They now take turns, and that was not timed again.
 But a profile of 4,000 dying handles has over a third of all samples on the shared memory's one list. Each death walks it four times, for two descriptors and the last reference, while the other cores spin.
 Several memories would spread that, but whoever holds a descriptor of each walks them all at its death. An idle handle could give up its lock for a flag that it must clear by compare-and-swap before any call. That was not built.
 

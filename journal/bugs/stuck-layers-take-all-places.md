@@ -15,4 +15,7 @@ So the moved trees get both the earlier set's owner and new ids.
 
 **On one table.** A layer cannot move over one of its own table. Another tester had eight programs each commit a large transaction to one table on a nearly full disk. Six stuck layers took all the places, so drops and long erases of every table gave `no_space`.
 A stuck table was refused only before a transaction was built. Now it is also refused after each drain that leaves only the last place, and nobody takes that place without draining first.
-The test is `SmallDisk.WithNoRoomToMergeManyLargeTransactionsOnOneTableTakesDrops`. A writer can still take the last place if the five get stuck between its last drain and its commit, and so can one of 0.7.1.
+The test is `SmallDisk.WithNoRoomToMergeManyLargeTransactionsOnOneTableTakesDrops`.
+
+**Still open,** as `storage/stuck-transactions-take-the-last-place`. A writer can take the last place if the five get stuck after its last drain, even after its commit, and so can one of 0.7.1.
+It cannot know that they will. To keep that place from every writer of the same table would let newcomers starve it, and a seventh place would change the format. Neither was built.
