@@ -38,13 +38,12 @@ bool has_other_threads() {
          PyInterpreterState_ThreadHead(PyThreadState_GetInterpreter(own)) != own;
 }
 
-// For a file system without RWF_NOWAIT. A read that is too long to ask about is worth the release in any case.
-bool seems_cached(int descriptor, size_t bytes, off_t offset) {
-  if (struct statfs mount{}; fstatfs(descriptor, &mount) == 0 && mount.f_type == TMPFS_MAGIC) return true;
+// A read that is too long to ask about is worth the release in any case.
+bool mincore_says_cached(int descriptor, size_t bytes, off_t offset) {
   static const size_t page_bytes = getpagesize();
   const size_t before = offset % page_bytes, pages = (before + bytes + page_bytes - 1) / page_bytes;
   std::array<unsigned char, 64> states{};
-  if (pages > states.size() || !may_make_unusual_calls()) return false;
+  if (pages > states.size()) return false;
   void* const start =
       mmap(nullptr, before + bytes, PROT_NONE, MAP_SHARED, descriptor, offset - static_cast<off_t>(before));
   if (start == MAP_FAILED) return true;
@@ -52,6 +51,14 @@ bool seems_cached(int descriptor, size_t bytes, off_t offset) {
   munmap(start, before + bytes);
   return !is_known || std::all_of(states.begin(), states.begin() + pages,
                                   [](unsigned char state) { return state % 2 == 1; });
+}
+
+// For a file system without RWF_NOWAIT. To a user who may not write a file, Linux calls every page cached, even past its end.
+bool seems_cached(int descriptor, size_t bytes, off_t offset) {
+  constexpr off_t past_any_end = off_t{1} << 62;
+  if (struct statfs mount{}; fstatfs(descriptor, &mount) == 0 && mount.f_type == TMPFS_MAGIC) return true;
+  return may_make_unusual_calls() && mincore_says_cached(descriptor, bytes, offset) &&
+         !mincore_says_cached(descriptor, 1, past_any_end);
 }
 
 }  // namespace

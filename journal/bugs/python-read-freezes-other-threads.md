@@ -23,6 +23,7 @@ releases the GIL for the rest of the call. Every way to a transaction or cursor,
 On tmpfs, which lacks that flag too, 0.7.2 asks only `fstatfs`, and keeps the GIL.
 Elsewhere a filter that kills for `mincore` still ended the program. Under any filter, each such read now releases the GIL without asking. `test_even_under_a_filter_that_kills_for_mincore` died of `SIGSYS` before that.
 
-**Left.** Linux tells a user who neither owns a file nor may write it that every page is cached. So an onlooker there keeps the GIL.
+**Onlookers.** Linux tells a user who neither owns a file nor may write it that every page is cached, so an onlooker there kept the GIL. The module now also asks about a page far past the file's end, and believes nothing if that is called cached.
+Such an onlooker releases the GIL at every read from the files, and others there make three more calls for each cached read. The test is `test_also_where_every_page_is_called_cached_as_for_an_onlooker`.
 
 **Test.** `python.disk`. With the wait for the mark left out, its tests of shared transactions give errors or crash.

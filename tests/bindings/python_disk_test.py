@@ -105,6 +105,13 @@ class ColdReads(unittest.TestCase):
     def test_also_where_the_file_system_does_not_say_that_it_would_wait(self) -> None:
         self.rerun_without_nowait()
 
+    def test_also_where_every_page_is_called_cached_as_for_an_onlooker(self) -> None:
+        source = b"""
+#include <string.h>
+int mincore(void* start, size_t bytes, char* states) { memset(states, 1, (bytes + 4095) / 4096); return 0; }
+"""
+        self.rerun_without_nowait(source)
+
     def test_even_under_a_filter_that_kills_for_mincore(self) -> None:
         source = b"""
 #include <linux/filter.h>
