@@ -11,4 +11,6 @@ An output's target is told from its source by its time of birth as well.
 
 **Cost.** A few calls in each open. With no `/proc` on such a file system, each handle has its own descriptors of its folder.
 
-**Left,** by reading. Two main files with one number count as one database in the check against a commit inside an `update` that runs again, so that commit is refused.
+**Two main files** with one number counted as one database in the check against a commit inside an `update` that runs again, so that commit was refused. That was found by reading, and then shown on a real overlay.
+The check now compares their times of birth too, for one more call in each open. Both files are in the upper layer, since both are written. So they still look alike only if they were made or copied up within one tick of the kernel's clock.
+The test is `Whereabouts.ARerunMayCommitToAnotherDatabaseWithItsInodeNumber`.

@@ -8,7 +8,7 @@ namespace wharf {
 struct RunningBody::Note {
   const txn::Engine* engine;
   bool is_rerun;
-  platform::FileIdentity file_identity;
+  Location::Fingerprint file_identity;
   uint64_t fiber;
   uint64_t fork_count;  // a forked child is a process of its own, and may never return to the body
   Note* next;

@@ -31,7 +31,7 @@ bool is_flushed_by_another(Pager& pager, LogPosition position, const Deadline& d
 // The upper area holds the count of cleanup's chunks, in a cache line of its own, and then the claims.
 Engine::Engine(const Location& location, const Options& options)
     : pager_(location, options),
-      file_identity_(pager_.files().main_reader().status().identity),
+      file_identity_(Location::fingerprint(pager_.files().main_reader())),
       claims_(pager_, pager_.upper_area().subspan(beats_bytes)),
       cleanup_(pager_, *reinterpret_cast<platform::Counter*>(pager_.upper_area().data())),
       idle_(idle_workspaces_max, pager_.errors()) {

@@ -51,9 +51,8 @@ class Engine {
   Claims& claims() { return claims_; }
   Cleanup& cleanup() { return cleanup_; }
   SpareBuffers& spare_buffers() { return spare_buffers_; }
-  platform::FileIdentity file_identity() const {
-    return file_identity_;
-  }  // the same for every handle on the database
+  // The same for every handle that can commit to the database. On an overlay, two files may show one inode number.
+  Location::Fingerprint file_identity() const { return file_identity_; }
   bool inherited() const { return platform::fork_count() != fork_count_; }
 
   // Runs one call of the public interface, and has its failure counted.
@@ -89,7 +88,7 @@ class Engine {
 
   uint64_t fork_count_ = platform::fork_count();
   Pager pager_;
-  platform::FileIdentity file_identity_;
+  Location::Fingerprint file_identity_;
   Claims claims_;
   Cleanup cleanup_;
   SpareBuffers spare_buffers_{pager_.errors()};

@@ -50,6 +50,22 @@ TEST(Whereabouts, APrivateFolderLimitsABackupInAnotherWithItsInodeNumber) {
   });
 }
 
+TEST(Whereabouts, ARerunMayCommitToAnotherDatabaseWithItsInodeNumber) {
+  where_folders_look_alike([](const TempDir& dir) {
+    calls.files_look_alike = true;
+    Database one = Database::open(dir.file("one/db"));
+    const Table table = one.table("t");
+    const Database other = Database::open(dir.file("other/db"));
+    bool has_run = false;
+    one.update([&](Transaction& transaction) {
+      transaction.put(table, "seen", transaction.get(table, "key").value_or(""));
+      if (std::exchange(has_run, true)) return put_rows(other, "t", {{"from", "the rerun"}});
+      std::thread([&] { put_rows(one, "t", {{"key", "value"}}); }).join();
+    });
+    EXPECT_EQ(contents_of(dir.file("other/db"))["t"].size(), 1U);
+  });
+}
+
 // As an opener of "db" does, since SQLite may have left that empty file.
 TEST(Whereabouts, ADatabaseIsNotCreatedInAFileThatWasJustSetAside) {
   const TempDir dir;
