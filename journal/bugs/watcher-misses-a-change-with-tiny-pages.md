@@ -26,4 +26,4 @@ The recorded load reports a wait's error as a read's, so that fits the real roun
 
 ## Other leads of that tester
 
-Each was seen once, near the limit that a quorum's full disks now set. With disks of 48 MB, or with one relay of 0.7.1, a failover took over 20 s. Inserts also gave `not_primary` where 0.7.1 gave `no_space`.
+Each was seen once, near the limit that a quorum's full disks now set. With disks of 48 MB, or with one relay of 0.7.1, a failover took over 20 s. Inserts also gave `not_primary` where 0.7.1 gave `no_space`. [One cause](small-disks-stopped-a-quorum.md) is fixed.

@@ -447,9 +447,10 @@ PageId pages_that_fit(const Region& region, const FileSet& files, PageId before)
   if (free == UINT64_MAX) return UINT32_MAX;
   const Grid grid = grid_of(region);
   const PageId covered = pages_covered(region->checkpoint.room);
-  const uint64_t all = free + files.main().status().allocated + files.side().log().status().allocated;
+  const uint64_t log_bytes = files.side().log().status().allocated;
+  const uint64_t all = free + files.main().status().allocated + log_bytes;
   const uint64_t segment = uint64_t{log_copies} * region.header().segment_bytes;
-  const uint64_t for_log = std::clamp(all / 2, segment, standbys_segments * segment);
+  const uint64_t for_log = std::min(std::max(all / 2, log_bytes + segment), standbys_segments * segment);
   const uint64_t taken =
       grid.offset_of_block(blocks_needed(region, Reserve::whole)) + spare_bytes(region) + for_log;
   const uint64_t blocks = (all - std::min(all, taken)) / grid.page_bytes;

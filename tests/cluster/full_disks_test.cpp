@@ -36,6 +36,8 @@ class FullDisks : public testing::Test {
     }
   }
 
+  void expect_quorum_to_refuse_growth_and_go_on(const char* kept_key);
+
   wharf::test::TempDir directory_;
   std::string key_ = directory_.file("key");
   Site a_{"a", key_};
@@ -45,7 +47,7 @@ class FullDisks : public testing::Test {
   Table rows_ = primary_.table("rows");
 };
 
-TEST_F(FullDisks, AQuorumRefusesToOutgrowMostVotersAndGoesOn) {
+void FullDisks::expect_quorum_to_refuse_growth_and_go_on(const char* kept_key) {
   const EtcdServer etcd;
   a_.expect_command({"init", "--key-out", key_, "--etcd", etcd.options().endpoints.front()}, 0,
                     "is a primary now");
@@ -63,8 +65,18 @@ TEST_F(FullDisks, AQuorumRefusesToOutgrowMostVotersAndGoesOn) {
     Snapshot snapshot = host->open().snapshot();
     const Table rows = snapshot.find_table("rows").value();
     EXPECT_FALSE(snapshot.get(rows, "1000000"));
-    EXPECT_TRUE(snapshot.get(rows, "1020000"));
+    EXPECT_TRUE(snapshot.get(rows, kept_key));
   }
+}
+
+TEST_F(FullDisks, AQuorumRefusesToOutgrowMostVotersAndGoesOn) {
+  expect_quorum_to_refuse_growth_and_go_on("1020000");
+}
+
+TEST_F(FullDisks, AQuorumDoesSoWhereTheLogTakesOverHalfOfADisk) {
+  for (const Site* host : {&b_, &c_})
+    ASSERT_EQ(mount("none", folder_of(*host).c_str(), "tmpfs", MS_REMOUNT, "size=64m"), 0);
+  expect_quorum_to_refuse_growth_and_go_on("1000001");
 }
 
 TEST_F(FullDisks, APrimaryIsPromotedAgainWithNoRoomToNoteItsEpoch) {
