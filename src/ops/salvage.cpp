@@ -20,6 +20,7 @@
 #include "ops/raw_pages.h"
 #include "ops/tolerant_walk.h"
 #include "pager/pager.h"
+#include "pager/standby.h"
 #include "platform/output.h"
 #include "tree/catalog.h"
 #include "tree/leaks.h"
@@ -455,11 +456,18 @@ SalvageReport salvage_in_use(const File& source, const platform::Path& target,
   const std::unique_ptr<Pager> pager = try_to_join(source);
   if (!pager) return salvage_files(source, true, target, on_progress);
   const Pager::LanePtr lane = pager->lane();
-  lane->pin(Start::durable);
+  const auto pin = [&] { lane->pin(Start::durable); };
+  std::vector<std::string> doubts;
+  if (caught([&] { pin_latest(*pager, pin); }, Errc::busy)) {
+    doubts.emplace_back(
+        "its cluster did not say which commit is the latest, so the last ones may be missing; for all that "
+        "this host has stored, stop its relay and programs, and salvage again");
+    pin();
+  }
   LivePages pages(*lane);
   PageId page_limit = source.status().size / lane->page_bytes();
   undamaged([&] { page_limit = tree::page_count(pages); });
-  return copy_out({pages, page_limit, 0, {}}, std::array{&source}, target, on_progress);
+  return copy_out({pages, page_limit, 0, doubts}, std::array{&source}, target, on_progress);
 }
 
 // Nullopt unless the header shows a closed file. Nothing in one changes until it has been marked in use.

@@ -472,6 +472,16 @@ TEST_F(Nodes, ASalvageSaysIfItHasKeptCommitsThatWereNotConfirmed) {
   EXPECT_THAT(salvage(a_path_, dir_.file("confirmed")).losses, testing::IsEmpty());
 }
 
+TEST_F(Nodes, ASalvageOfAHostInUseSaysIfItCouldNotLearnTheLatestCommit) {
+  start_quorum();
+  a().put_deferred("returned", "1");
+  b().follow(a());
+  a().confirm_all();
+  EXPECT_THAT(salvage(b_path_, dir_.file("behind")).losses,
+              testing::Contains(testing::Field(&Loss::cause, testing::HasSubstr("may be missing"))));
+  EXPECT_EQ(contents_of(dir_.file("behind"))["t"], first_rows_);
+}
+
 TEST_F(Nodes, AWriterWaitsForTheQuorumAndNeverFallsBack) {
   start_quorum();
   const auto put = [](Database db, Bytes key) { put_rows(std::move(db), "t", {{std::string(key), "1"}}); };
