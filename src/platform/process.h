@@ -83,6 +83,8 @@ uint64_t fork_count();
 
 // Whether the process's first thread is known to have ended. The process then ends with its last thread.
 bool main_thread_has_ended();
+// Lets Thread know later that the calling thread has ended, and runs only destructors or exit handlers. False if it cannot.
+bool watch_for_thread_end();
 // Whether any thread but the caller is known that is not a Thread, of this copy of the library or another.
 bool program_has_threads();
 

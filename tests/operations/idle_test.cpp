@@ -423,6 +423,23 @@ TEST_F(Idle, AProgramEndsWithItsLastThread) {
   EXPECT_FALSE(fs::exists(log_));
 }
 
+// The program fails if an earlier exit handler starts before this one has ended.
+void start_a_thread_at_exit() {
+  static bool is_running = false;
+  std::atexit([] {
+    if (is_running) _exit(1);
+  });
+  std::atexit([] {
+    is_running = true;
+    caught([] { const platform::Thread thread([] {}); }, Errc::io);
+    is_running = false;
+  });
+}
+
+TEST_F(Idle, TheExitHandlersOfSuchAProgramRunToTheirEnd) {
+  EXPECT_TRUE(program_that_leaves_main(path_, rows_, start_a_thread_at_exit)->succeeds());
+}
+
 TEST_F(Idle, ALongRestDoesNotKeepSuchAProgramAlive) {
   const auto start_resting = [] {
     static Atomic<uint32_t> never;

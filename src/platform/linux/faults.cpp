@@ -5,6 +5,8 @@
 #include <exception>
 #include <utility>
 
+#include "platform/process.h"
+
 namespace wharf::platform {
 namespace {
 
@@ -16,7 +18,10 @@ thread_local uint32_t own_code_depth = 0;
 // In a library that `dlopen` loaded, a thread's state for exceptions is allocated at its first use, and the C library ends
 // the process if that fails. So the first use must not be to throw std::bad_alloc.
 void expect_faults() {
-  [[maybe_unused]] static thread_local const volatile int first_use = std::uncaught_exceptions();
+  [[maybe_unused]] static thread_local const volatile int first_use = [] {
+    watch_for_thread_end();
+    return std::uncaught_exceptions();
+  }();
   if (own_code_depth == 0) is_unblocked = false;
 }
 

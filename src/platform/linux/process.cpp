@@ -52,17 +52,19 @@ std::atomic<uint64_t>& word_cleared_by_fork() {
 }
 [[maybe_unused]] const uint64_t counted_before_any_fork = fork_count();
 
+bool is_first_thread() {
+  return gettid() == getpid();
+}
+
+thread_local bool thread_has_ended = false;
+
 // The first thread wakes those who rest as it ends, if it has ever started a Thread. Otherwise they keep looking.
 struct MainThread {
   static void watch_if_current() {
-    static const std::optional<pthread_key_t> key = []() -> std::optional<pthread_key_t> {
-      pthread_key_t made{};
-      return pthread_key_create(&made, on_end) == 0 ? std::optional(made) : std::nullopt;
-    }();
-    if (key && gettid() == getpid() && pthread_setspecific(*key, &runs_in) == 0) runs_in = fork_count();
+    if (is_first_thread() && watch_for_thread_end()) runs_in = fork_count();
   }
 
-  static void on_end(void* /*value*/) {
+  static void on_end() {
     runs_in = 0;
     for (const auto& word : resters) {
       if (const Atomic<uint32_t>* const rester = word) futex_wake(*rester);
@@ -73,7 +75,26 @@ struct MainThread {
   static inline std::array<std::atomic<const Atomic<uint32_t>*>, 16> resters;
 };
 
+void on_thread_end(void* /*value*/) {
+  thread_has_ended = true;
+  if (is_first_thread()) MainThread::on_end();
+}
+
+// The C library calls `exit` on the last thread that ends. Were that to start another, it would call `exit` again as that
+// one ended, and so cut the exit handlers short.
+bool may_be_exiting_as_last_thread() {
+  return thread_has_ended && (is_first_thread() || main_thread_has_ended());
+}
+
 }  // namespace
+
+bool watch_for_thread_end() {
+  static const std::optional<pthread_key_t> key = []() -> std::optional<pthread_key_t> {
+    pthread_key_t made{};
+    return pthread_key_create(&made, on_thread_end) == 0 ? std::optional(made) : std::nullopt;
+  }();
+  return key && pthread_setspecific(*key, &key) == 0;
+}
 
 Nanos now() {
   return read_clock(CLOCK_MONOTONIC);
@@ -278,6 +299,8 @@ struct Thread::State {
 };
 
 Thread::Thread(std::function<void()> body) : state_(new State{std::move(body)}) {
+  if (may_be_exiting_as_last_thread())
+    fail(Errc::io, "wharf", "cannot start a thread, since the program's own have ended");
   MainThread::watch_if_current();
   const SignalsBlocked blocked;
   if (const std::optional<cpu_set_t> cores = cores_away_from_real_time(); cores && state_->start(cores) == 0)
