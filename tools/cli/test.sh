@@ -384,6 +384,9 @@ test_columns() {
   awkward_database awkward
   wharf scan awkward 'kai plätze' | wharf load db --table scanned --format scan
   prints $'00ff0a\t0d0a5c80' wharf scan db scanned --hex
+  wharf put awkward marked --hex efbbbf61 62
+  wharf scan awkward marked | wharf load db --table marked-key --format scan
+  prints $'efbbbf61\t62' wharf scan db marked-key --hex
 }
 
 test_objects() {
@@ -393,6 +396,10 @@ test_objects() {
   for table in lines array; do prints $'7\t'"$first"$'\nb\t'"$second" wharf scan db $table; done
   printf '[\n  {\n    "id": 7,\n    "weight": 1.50\n  }\n]' | wharf load db --table pretty --key id --value weight
   prints 1.50 wharf get db pretty 7
+  printf '{"id": 1,\n "size": {"tons": 5}\n}\n{"id": 2, "size": {"tons": 6}\n}\n' | wharf load db -t folded --key id --value size
+  prints $'1\t{"tons":5}\n2\t{"tons":6}' wharf scan db folded
+  printf '\xef\xbb\xbf{"id":%s}\r\n' 1 2 | wharf load db -t joined --key id
+  prints $'1\t{"id":1}\n2\t{"id":2}' wharf scan db joined
   wharf load db <<<'{"table":"rows","key":1,"value":{ "a b": [ 1e3 ] }}'
   prints '{"a b":[1e3]}' wharf get db rows 1
 

@@ -76,7 +76,10 @@ std::string without_controls(std::string_view text, std::string (*escape)(std::s
 std::string escaped(std::string_view bytes) {
   std::string doubled;
   for (const char byte : bytes) doubled.append(byte == '\\' ? 2 : 1, byte);
-  return without_controls(doubled);
+  std::string shown = without_controls(doubled);
+  if (shown.starts_with(byte_order_mark))
+    shown.replace(0, byte_order_mark.size(), hex_escape(byte_order_mark));
+  return shown;
 }
 
 std::optional<std::string> unescaped(std::string_view text) {

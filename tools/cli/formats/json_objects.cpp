@@ -30,6 +30,7 @@ class Nesting {
     }
   }
   bool is_in_string() const { return in_string_; }
+  bool is_in_brackets() const { return !in_string_ && depth_ > 0; }
   bool is_at(int64_t depth) const { return !in_string_ && depth_ == depth; }
 
  private:
@@ -37,6 +38,12 @@ class Nesting {
   bool in_string_ = false;
   bool is_escaped_ = false;
 };
+
+bool ends_in_brackets(std::string_view line) {
+  Nesting nesting;
+  for (const char next : line) nesting.take(next);
+  return nesting.is_in_brackets();
+}
 
 // Unless `text` is whole, it need only be the start of a value.
 void check_json(std::string_view text, bool is_whole) {
@@ -85,7 +92,11 @@ JsonObject split(std::string_view text) {
 // Reads across the ends of lines.
 class Stream {
  public:
-  explicit Stream(Lines& lines) : lines_(lines) {}
+  // Files that were joined each bring their own mark.
+  explicit Stream(Lines& lines)
+      : lines_(lines), at_(lines.text().starts_with(byte_order_mark) ? byte_order_mark.size() : 0) {}
+
+  std::string_view rest_of_line() const { return trimmed(lines_.text().substr(at_)); }
 
   // The next character that is not blank, on this line or a later one.
   char peek() {
@@ -117,7 +128,7 @@ class Stream {
   }
 
   void expect_end_of_line() const {
-    if (!trimmed(lines_.text().substr(at_)).empty()) reject("expected the end of the line after the JSON");
+    if (!rest_of_line().empty()) reject("expected the end of the line after the JSON");
   }
 
  private:
@@ -129,7 +140,7 @@ class Stream {
   }
 
   Lines& lines_;
-  size_t at_ = 0;
+  size_t at_;
 };
 
 }  // namespace
@@ -149,14 +160,16 @@ void read_json_objects(Lines& lines, const std::function<void(JsonObject)>& visi
         visit(split(stream.take_object()));
       }
       stream.expect_end_of_line();
-    } else if (trimmed(lines.text()) == "{") {
-      visit(split(stream.take_object()));
-      stream.expect_end_of_line();
     } else {
       if (lines.is_cut()) check_json(lines.text(), false);
       if (stream.peek() != '{') reject("it is not one JSON object");
       lines.read_rest();
-      visit(split(trimmed(lines.text())));
+      if (ends_in_brackets(lines.text())) {
+        visit(split(stream.take_object()));
+        stream.expect_end_of_line();
+      } else {
+        visit(split(stream.rest_of_line()));
+      }
     }
   } while (lines.advance() && lines.skip_blanks());
 }

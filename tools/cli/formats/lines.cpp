@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "formats/bytes.h"
 #include "formats/dump.h"
 
 namespace wharf::cli {

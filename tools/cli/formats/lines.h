@@ -7,8 +7,6 @@
 
 namespace wharf::cli {
 
-inline constexpr std::string_view byte_order_mark = "\xEF\xBB\xBF";
-
 class Lines {
  public:
   // Longer than any line but one that holds a value.
