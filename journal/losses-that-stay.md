@@ -57,7 +57,10 @@ Both were tried again at e041e46d, with five writers on a disk with a volatile c
 | `fast_commit`, with failing writes | 133 | lost nothing; once the file system no longer mounted | lost a synced write three times |
 | no journal | 224 | lost nothing | lost a synced write three times |
 
-So the kernel's fault is still there, and both rows stay. They have no script, since hundreds of cuts did not show them in Wharf.
+So the kernel's fault is still there, and both rows stay.
+
+With `fast_commit`, the loss comes once the file system no longer mounts and `e2fsck` has repaired it. `storage/fast-commit-loses-synced-blocks` does that, and failed in 4 runs of 4, after 5 to 49 cuts.
+Three times Wharf reported damage, and once the last 78 confirmed commits were gone in silence. Without that feature, 152 cuts lost nothing.
 
 ## A program that deletes its file
 

@@ -1,11 +1,12 @@
 # shellcheck shell=bash
 # A disk with a volatile cache, whose power can be cut. Source it straight after lib.sh and disks.bash, since it starts the
 # script again with mounts of its own: a copy of the mount in another namespace would outlive the cut. A script can have one such disk.
-#   new_power_disk FOLDER ext4|ext4-no-journal|xfs|btrfs SIZE-IN-MIB     mounts a new file system on it
+#   new_power_disk FOLDER ext4|ext4-no-journal|ext4-fast-commit|xfs|btrfs SIZE-IN-MIB     mounts a new file system on it
 #   cut_power [PID...]     kills those processes (-PID for a group) at the instant of the cut, and mounts what is left
+#   fail_writes PERCENT    so many writes fail, until the next such call or cut
 # Nothing else may be using FOLDER at a cut. Of the writes that the disk had not been told to flush, each sector is then old or
 # new: none, all, or any at random. So a write that was never synced is lost, and so may be one that only sync_file_range sent.
-# The disk is a loop device over one file of FUSE, and lies in memory. It never fails, and if its program dies nothing hangs.
+# The disk is a loop device over one file of FUSE, and lies in memory. If its program dies nothing hangs.
 needs cc gcc
 needs unshare util-linux
 if [[ ! ${OWN_MOUNTS:-} ]]; then
@@ -31,7 +32,7 @@ cat >power-disk.c <<'C'
 static struct Undo { struct Undo* earlier; size_t at, size; int too_late; char old[]; } *unflushed;
 static char *disk, request[(1 << 20) + 8192];
 static struct fuse_in_header* const header = (void*)request;
-static int fuse, is_cut;
+static int fuse, is_cut, failing_percent;
 
 static void reply(int error, void* bytes, size_t size) {
   struct fuse_out_header out = {sizeof out + size, -error, header->unique};
@@ -53,10 +54,12 @@ static void lose_cache(size_t disk_size) {
   free(survived);
   flush();
 }
-// A write of less than a sector is an order: "cut PID...", or "on".
+// A write of less than a sector is an order: "cut PID...", "on", or "fail PERCENT".
 static void write_disk(size_t disk_size, size_t at, size_t size, char* bytes) {
   if (size < 512) {
     bytes[size] = 0;
+    failing_percent = 0;
+    if (sscanf(bytes, "fail %d", &failing_percent) == 1) return;
     if (!(is_cut = bytes[0] == 'c')) lose_cache(disk_size);
     for (char* next = bytes + 3; is_cut && atoi(next);) kill(strtol(next, &next, 10), SIGKILL);
     return;
@@ -85,7 +88,9 @@ int main(int count, char** words) {
       case FUSE_GETATTR: case FUSE_SETATTR: reply(0, &(struct fuse_attr_out){1 << 20, .attr = {1, size, .mode = S_IFREG | 0600, .nlink = 1}}, sizeof(struct fuse_attr_out)); break;
       case FUSE_OPEN: reply(0, &(struct fuse_open_out){.open_flags = FOPEN_DIRECT_IO}, sizeof(struct fuse_open_out)); break;
       case FUSE_READ: reply(0, disk + io->offset, io->offset + io->size <= size ? io->size : 0); break;
-      case FUSE_WRITE: write_disk(size, io->offset, io->size, (char*)(io + 1)), reply(0, &(struct fuse_write_out){io->size}, 8); break;
+      case FUSE_WRITE:
+        if (io->size >= 512 && rand() % 100 < failing_percent) { reply(EIO, NULL, 0); break; }
+        write_disk(size, io->offset, io->size, (char*)(io + 1)), reply(0, &(struct fuse_write_out){io->size}, 8); break;
       case FUSE_FSYNC: if (!is_cut) flush();  // and on
       case FUSE_FLUSH: case FUSE_RELEASE: case FUSE_DESTROY: reply(0, NULL, 0); break;
       case FUSE_FORGET: case FUSE_BATCH_FORGET: case FUSE_INTERRUPT: break;
@@ -105,11 +110,14 @@ new_power_disk() {
   case $2 in
     ext4) needs mkfs.ext4 e2fsprogs && mkfs.ext4 -q -b 4096 -E nodiscard,lazy_itable_init=0,lazy_journal_init=0 "$device" ;;
     ext4-no-journal) needs mkfs.ext4 e2fsprogs && mkfs.ext4 -q -b 4096 -O ^has_journal -E nodiscard,lazy_itable_init=0 "$device" ;;
+    ext4-fast-commit) needs mkfs.ext4 e2fsprogs && mkfs.ext4 -q -b 4096 -O fast_commit -E nodiscard,lazy_itable_init=0,lazy_journal_init=0 "$device" ;;
     btrfs) needs mkfs.btrfs btrfs-progs && mkfs.btrfs -q -K "$device" ;;
     xfs) needs mkfs.xfs xfsprogs && mkfs.xfs -q -K "$device" ;;
   esac >/dev/null || cannot "mkfs.$2 fails"
   mount_at "$1" -t "${2%%-*}" "$device"
 }
+
+fail_writes() { echo "fail $1" 1<>"$work/power-image"; }
 
 cut_power() {
   echo "cut $*" 1<>"$work/power-image"
@@ -118,6 +126,7 @@ cut_power() {
   blockdev --flushbufs "$device"
   echo on 1<>"$work/power-image"
   blockdev --flushbufs "$device"
-  [[ $power_kind == ext4-no-journal ]] && e2fsck -fy "$device" >"$work/fsck" 2>&1 # as at a boot
+  [[ $power_kind == ext4-fast-commit ]] && mount -t ext4 "$device" "$power_folder" 2>/dev/null && return
+  [[ $power_kind == ext4-* ]] && e2fsck -fy "$device" >"$work/fsck" 2>&1 # as at a boot
   mount -t "${power_kind%%-*}" "$device" "$power_folder" || cannot "the file system did not survive the cut"
 }
