@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <mutex>
 
-#include "api/for_bindings.h"
 #include "common/environment.h"
 #include "common/label.h"
 #include "sqlite/cluster_wait.h"
@@ -44,53 +43,40 @@ std::optional<Handle::Entry> find_open(const std::string& path, bool read_only) 
   const auto file = file_at(path);
   const std::lock_guard lock(registry().mutex);
   for (const Handle::Entry& entry : registry().entries) {
-    if (entry.database && entry.file == file && entry.read_only == read_only && entry.path == path)
-      return entry;
+    if (entry.file == file && entry.read_only == read_only && entry.path == path) return entry;
   }
   return std::nullopt;
-}
-
-Handle::Entry entry_for(const std::string& path, bool read_only, bool create) {
-  if (std::optional<Handle::Entry> entry = find_open(path, read_only)) return *entry;
-  if (read_only && is_blank_database(path)) return {path, file_at(path), read_only};
-  const Database database =
-      Database::open(path, {.create = create,
-                            .read_only = read_only,
-                            .timeout = disk_timeout,
-                            .interrupted = ClusterWait::is_over,
-                            .allow_network_file_system = environment_allows_network_file_system(),
-                            .use_socket = sandbox_allows_sockets(),
-                            .local_reads = local_reads_from_environment(),
-                            .label = label_from_environment()});
-  return {path, file_at(path), read_only, database};
 }
 
 }  // namespace
 
 Handle::Handle(const char* path, bool read_only, bool create) {
-  Entry entry = entry_for(path, read_only, create);
-  entry.journal_name = sqlite3_filename_journal(path);
-  entry.log_name = sqlite3_filename_wal(path);
+  std::optional<Entry> entry = find_open(path, read_only);
+  if (!entry) {
+    const Database database =
+        Database::open(path, {.create = create,
+                              .read_only = read_only,
+                              .timeout = disk_timeout,
+                              .interrupted = ClusterWait::is_over,
+                              .allow_network_file_system = environment_allows_network_file_system(),
+                              .use_socket = sandbox_allows_sockets(),
+                              .local_reads = local_reads_from_environment(),
+                              .label = label_from_environment()});
+    entry = {path, file_at(path), read_only, database};
+  }
+  entry->journal_name = sqlite3_filename_journal(path);
+  entry->log_name = sqlite3_filename_wal(path);
   const std::lock_guard lock(registry().mutex);
-  entry_ = registry().entries.insert(registry().entries.begin(), entry);
-}
-
-void Handle::open_if_filled() {
-  if (!is_blank()) return;
-  Entry entry = entry_for(entry_->path, true, false);
-  entry.journal_name = entry_->journal_name;
-  entry.log_name = entry_->log_name;
-  const std::lock_guard lock(registry().mutex);
-  *entry_ = std::move(entry);
+  entry_ = registry().entries.insert(registry().entries.begin(), *entry);
 }
 
 Handle::~Handle() {
-  std::optional<Database> last = entry_->database;
+  Database last = entry_->database;
   {
     const std::lock_guard lock(registry().mutex);
     registry().entries.erase(entry_);
   }
-  if (last) guarded(SQLITE_IOERR_CLOSE, [&] { return last->close(), SQLITE_OK; });
+  guarded(SQLITE_IOERR_CLOSE, [&] { return last.close(), SQLITE_OK; });
 }
 
 void Handle::note_turn() const {

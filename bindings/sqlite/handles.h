@@ -19,10 +19,7 @@ class Handle {
   Handle& operator=(const Handle&) = delete;
   ~Handle();  // reports a failure to close, which SQLite would ignore
 
-  // To SQLite a file of no bytes is an empty database. A reader leaves that as it is, and has no handle until a writer has come.
-  bool is_blank() const { return !entry_->database; }
-  void open_if_filled();
-  Database& database() const { return entry_->database.value(); }
+  Database& database() const { return entry_->database; }
 
   // A hint, for all connections that share the handle: which thread began the transaction that has the turn.
   void note_turn() const;
@@ -45,7 +42,7 @@ class Handle {
     std::pair<uint64_t, uint64_t>
         file;  // device and inode, since a program may delete a database and make it again
     bool read_only;
-    std::optional<Database> database{};
+    Database database;
     std::shared_ptr<Turn> turn = std::make_shared<Turn>();
     const char* journal_name = nullptr;
     const char* log_name = nullptr;

@@ -1,6 +1,5 @@
 #include "sqlite/main_file.h"
 
-#include <algorithm>
 #include <cstdio>
 #include <cstring>
 #include <utility>
@@ -31,7 +30,7 @@ MainFile::MainFile(const char* path, int flags)
       file_(path_),
       modes_(path) {
   const bool never_locks = sqlite3_uri_boolean(path, "immutable", 0) != 0;
-  if (never_locks && !handle_.is_blank()) file_.open(snapshot_.emplace(take_snapshot()));
+  if (never_locks) file_.open(snapshot_.emplace(take_snapshot()));
 }
 
 MainFile::~MainFile() {
@@ -59,7 +58,6 @@ void MainFile::remove_super_journal() {
 
 // SQLite reads the header as it opens the file, before it names the connection. It takes that only as a hint of the page size.
 void MainFile::with_view(const auto& use) {
-  if (handle_.is_blank()) return;
   if (writer_) return use(*writer_);
   if (snapshot_) return use(*snapshot_);
   if (level_ != SQLITE_LOCK_NONE)
@@ -82,7 +80,6 @@ std::optional<Transaction> MainFile::take_writer() {
 }
 
 int MainFile::read(std::span<char> out, uint64_t offset) {
-  if (handle_.is_blank()) std::ranges::fill(out, 0);
   with_view([&](Snapshot& view) { file_.read(view, offset, out); });
   if (level_ != SQLITE_LOCK_NONE) caches_.show(file_, offset, out);
   if (offset == 0) seal_if_checked();
@@ -129,8 +126,6 @@ int MainFile::lock(int level) {
 int MainFile::begin() {
   snapshot_.reset();
   if (connection_ != nullptr) modes_.note_lock(*connection_);
-  handle_.open_if_filled();
-  if (handle_.is_blank()) return SQLITE_OK;
   ClusterWait wait(handle_.database(), busy_handler_);
   const int code = guarded(SQLITE_IOERR_LOCK, [&] {
     if (!try_take_turn(wait) && !snapshot_) begin_reading();

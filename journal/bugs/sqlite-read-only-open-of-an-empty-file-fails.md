@@ -1,12 +1,10 @@
-# SQLite's read-only open of an empty file failed
+# SQLite's read-only open of an empty file fails
 
-A tester, which is a model, found it. To SQLite a file of no bytes is an empty database. On Wharf a read-only open of one gave "unable to open database file".
+**Open.** A tester, which is a model, found it in 0.7.2. To SQLite a file of no bytes is an empty database. On Wharf a read-only open of one gives "unable to open database file".
 
-**Cause.** Only a writer makes a database of such a file, so the engine gave a reader `not_found`.
+**Cause.** Only a writer makes a database of such a file, so the engine gives a reader `not_found`.
 
-**Fix.** Such a connection has no handle, and shows no bytes. Each transaction looks again, and opens the database once a writer has come. To SQLite's caches that is a database that gets its first table.
-The file is left alone. On a cluster's host that awaits its copy the open still fails, since "empty" would be a wrong answer there.
+**What failed.** Commit 3a3cd5cc let such a connection show no bytes, and look again at each transaction. A second tester showed that this lost data. If plain SQLite filled the file,
+each look opened and closed it, which drops all of the process's POSIX locks on it, so another process's confirmed commit was overwritten. The connection cannot change to SQLite's own VFS by then, so the fix was undone.
 
-**Tests.** `Neighbours.AReaderSeesAnEmptyFileAsAnEmptyDatabaseUntilAWriterFillsIt`, which fails on 0.7.2, and `Faults.AnEmptyFileBeforeAStandbysFirstCopyIsNoEmptyDatabase`.
-
-**Cost.** A read-only open resolves its path once more, and takes the file's size.
+**Test.** `sql/read-only-open-of-an-empty-file-fails` is expected to fail.

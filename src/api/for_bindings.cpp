@@ -19,13 +19,6 @@ bool should_create_database(const std::filesystem::path& path) {
   return !try_make_up_for_set_aside(resolved);
 }
 
-bool is_blank_database(const std::filesystem::path& path) {
-  const platform::Path resolved = platform::resolve_path(path.native());
-  if (platform::size_of(resolved) != 0) return false;
-  check_may_create(resolved);
-  return platform::size_of(resolved) == 0;  // or that check may have passed for a relay's copy
-}
-
 // Even a local snapshot may wait for the cluster's word on the host's last commits.
 Snapshot snapshot_needing_no_host(Database& database) {
   return database.snapshot(Freshness::at_least(Ticket()));

@@ -12,9 +12,6 @@ void check_interrupted(Database& database);
 // belongs to a cluster. False if this has made it, with the rights of one that was set aside (files/sqlite_neighbours.h).
 [[nodiscard]] bool should_create_database(const std::filesystem::path& path);
 
-// Whether that is a file of no bytes, which a writer would make a database of. Errc::not_found if it belongs to a cluster.
-bool is_blank_database(const std::filesystem::path& path);
-
 // For an open, which shows no row. The first needs no other host, and the second is that if the handle has local reads.
 Snapshot snapshot_needing_no_host(Database& database);
 Snapshot snapshot_for_open(Database& database);

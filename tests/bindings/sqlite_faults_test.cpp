@@ -135,12 +135,6 @@ TEST_F(Faults, AnOnlookerOnAClustersHostIsToldOnceWhyItCannotRead) {
               }).succeeds());
 }
 
-TEST_F(Faults, AnEmptyFileBeforeAStandbysFirstCopyIsNoEmptyDatabase) {
-  std::filesystem::create_directory(dir_.file(".new-relay"));
-  for (const char* name : {".new-relay/host", "new"}) std::ofstream(dir_.file(name)).flush();
-  EXPECT_ANY_THROW(SqlConnection("file:" + dir_.file("new") + "?mode=ro"));
-}
-
 TEST_F(Faults, AnOpenBeforeAStandbysFirstCopyCreatesNothing) {
   std::filesystem::create_directory(dir_.file(".new-relay"));
   std::ofstream(dir_.file(".new-relay/host")).flush();

@@ -93,23 +93,6 @@ TEST_F(Neighbours, ANewDatabaseOrAFileThatOnlyStartsWithZerosIsNotTakenForSqlite
   }
 }
 
-TEST_F(Neighbours, AReaderSeesAnEmptyFileAsAnEmptyDatabaseUntilAWriterFillsIt) {
-  for (const std::string page_size : {"512", "4096", "16384"}) {
-    const std::string path = dir_.file(page_size);
-    std::ofstream(path).close();
-    SqlConnection reader("file:" + path + "?mode=ro"), frozen("file:" + path + "?mode=ro&immutable=1");
-    for (SqlConnection* each : {&reader, &reader, &frozen})
-      EXPECT_EQ(each->number("select count(*) from sqlite_master"), 0);
-    EXPECT_EQ(code_of(reader, "create table u(n)"), SQLITE_READONLY);
-    EXPECT_EQ(fs::file_size(path), 0);
-    const SqlConnection writer(path);
-    writer.run("pragma page_size = " + page_size + "; create table u(n); insert into u values(7)");
-    EXPECT_EQ(reader.number("select sum(n) from u"), 7);
-    writer.run("insert into u values(1)");
-    EXPECT_EQ(reader.number("select sum(n) from u"), 8);
-  }
-}
-
 TEST_F(Neighbours, AnEmptyFileThatSqliteHasLockedStaysSqlites) {
   const SqlConnection plain(dir_.file("new"), "unix");
   plain.run("begin; create table u(n)");
