@@ -714,6 +714,13 @@ test_status() {
   kill $watcher
   wait $watcher || true
   exits 0 'still needs its log' cat third
+
+  "$command_path" watch db t watched --limit 1 >changes 2>fourth &
+  watcher=$!
+  until_file_has fourth watching
+  wharf drop db t
+  wait $watcher
+  exits 0 '' grep -E $'^[0-9]+\t(changed|maybe)$' changes
 }
 
 test_doctor() {
