@@ -6,7 +6,6 @@
 namespace wharf {
 namespace {
 
-constexpr Generation skip_after_close_max = 4096;
 constexpr Generation last_to_skip = Generation{1} << 39;  // positions stay below tokens
 
 }  // namespace

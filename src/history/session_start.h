@@ -6,6 +6,8 @@
 
 namespace wharf {
 
+inline constexpr Generation skip_after_close_max = 4096;
+
 // The session's first generation, which is above that of every position that this history has given out.
 //
 // It lies a random way further. Nothing in the engine rests on that. It is for watchers that keep a position: a copy

@@ -10,6 +10,7 @@
 #include "files/side_files.h"
 #include "files/side_names.h"
 #include "files/sqlite_neighbours.h"
+#include "history/session_start.h"
 #include "legacy/leftovers.h"
 #include "shared/deadline.h"
 #include "shared/dying.h"
@@ -36,10 +37,32 @@ void check_rights_may_be_kept(const File& file, Placed placed, std::span<const F
        "the restored rows, pass --keep-rights (keep_rights in a program), and else restore to another name");
 }
 
-// Far above the backup's position, and above any that its source or an earlier restore of it is likely to use.
-// So their tickets are not taken for this database's.
-LogPosition first_horizon(Position backup) {
-  return LogPosition{backup + number_of(start_of(restore_skip + platform::random_u64() % restore_skip))};
+// Above every position that the file has given out, or no_position if its header does not say. The header may lag by what
+// a session skips. The margin is no wider, since a spare gains it with every increment.
+LogPosition position_above(const File& file) {
+  LogPosition above = no_position;
+  const auto take = [&](LogPosition floor, LogPosition log_reached, bool needs_log) {
+    const Generation skip = needs_log ? skip_max : skip_after_close_max;
+    above = start_of(generation_of(std::max(floor, log_reached)) + 2 * skip);
+  };
+  const auto read = [&] {
+    if (old_format_of(file) != 0) {
+      const legacy::Header old = legacy::read_header(file);
+      take(old.floor, old.log_reached, old.needs_log);
+    } else if (const std::optional<FileHeader> header = read_file_header(file)) {
+      take(header->floor(), header->log_reached, header->needs_log());
+    }
+  };
+  caught(read, Errc::corrupt, Errc::incompatible, Errc::io);
+  return above;
+}
+
+// Far above the backup's position, and so above any that its source is likely to use. And above those of the file that is
+// replaced, which watchers may have kept.
+LogPosition first_horizon(Position backup, const std::optional<File>& replaced) {
+  const Generation skip = restore_skip + platform::random_u64() % restore_skip;
+  return std::max(LogPosition{backup + number_of(start_of(skip))},
+                  replaced ? position_above(*replaced) : no_position);
 }
 
 // The log of a crashed database that was replaced would stay, and keep rows that are erased later. The name
@@ -125,7 +148,7 @@ void RestoreTarget::begin(const Geometry& geometry) {
 void RestoreTarget::finish(PageId page_limit, uint64_t features, Origin origin, const Heritage& heritage) {
   const File& file = new_.value().file();
   const uint64_t database_id = platform::random_u64();
-  const LogPosition horizon = first_horizon(origin.position);
+  const LogPosition horizon = first_horizon(origin.position, old_);
   finish_database(file, geometry_, database_id, start_of(generation_of(horizon) + 1), horizon,
                   pages().finish(page_limit, database_id, horizon, features), heritage);
   seal(mutable_bytes_of(origin), database_id);

@@ -14,6 +14,7 @@
 #include "api/state.h"
 #include "base/hooks.h"
 #include "history/tokens.h"
+#include "ops/backup_format.h"
 #include "shared/confirmed.h"
 #include "shared/page_alarms.h"
 #include "tree/cursor.h"
@@ -31,7 +32,8 @@ constexpr size_t few_pages = 256;  // for more, asking the index costs more than
 struct Commit {
   LogPosition begin;
   LogPosition end;
-  CommitNumber number;
+  CommitNumber number;                   // a batch's record has its last member's
+  std::optional<CommitNumber> previous;  // the last before this record, unless the reading began with it
   std::vector<PageId> pages;
 };
 
@@ -64,13 +66,14 @@ class Commits {
     if (stretch.end == unread_.front().end) unread_.pop_front();
     log_.scan({&stretch, 1}, [&](ByteSpan record) {
       const auto header = load<RecordHeader>(record.data());
+      const std::optional<CommitNumber> previous = std::exchange(last_number_, header.commit);
       if (header.kind != RecordKind::commit) return;
       // A rewrite's records, and the commits that it took back, are no steps of the history.
       is_lost_ |= was_rewritten(log_.region(), header.position + 1) != Rewritten::no;
       const std::optional<NodeTrailer> trailer = trailer_of(record);
       if (trailer && trailer->node.settings.has(NodeSettings::is_local)) return;
       std::vector<PageId>& pages =
-          read_.emplace_back(Commit{header.position, header.end(), header.commit}).pages;
+          read_.emplace_back(Commit{header.position, header.end(), header.commit, previous}).pages;
       for_each_entry(record,
                      [&](uint32_t /*offset*/, const EntryHeader& entry) { pages.push_back(entry.page()); });
     });
@@ -88,6 +91,7 @@ class Commits {
   const Log& log_;
   std::deque<Span> unread_;
   std::deque<Commit> read_;
+  std::optional<CommitNumber> last_number_;
   uint32_t stretch_bytes_ = 1024;
   bool is_lost_ = false;
 };
@@ -159,6 +163,8 @@ class Sight {
   bool touched_since(LogPosition position) {
     return std::ranges::any_of(telltales(), [&](PageId id) { return lane_->read(id).stamp() >= position; });
   }
+
+  LogPosition root_stamp() { return lane_->read(tree::root_page).stamp(); }
 
   // Whether the commit that leads from here to `after` changed the rows.
   bool changed_by(const Commit& commit, Sight& after) {
@@ -236,7 +242,7 @@ class RowWatch final : public Watch {
     if (!before_) open_sights();
     after_->let_go();
     const LogPosition since = std::exchange(seen_, before_->move_to_newest());
-    const bool possible = before_->touched_since(since);
+    const bool possible = before_->touched_since(since) || (since < seen_ && is_as_restored());
     if (!possible) take_stock();
     return {possible ? Change::Kind::possible : Change::Kind::none, number_of(seen_)};
   }
@@ -254,6 +260,14 @@ class RowWatch final : public Watch {
   void open_sights() {
     after_ = std::make_unique<Sight>(pager_, table_, txn::view_of(keys_));
     before_ = std::make_unique<Sight>(pager_, table_, txn::view_of(keys_));
+  }
+
+  // A restore keeps its source's stamps, which say nothing of the file that it replaced. The first commit after it stamps
+  // the root page, above all of that file's positions.
+  bool is_as_restored() {
+    const std::optional<Origin> origin =
+        read_origin(pager_.files().main(), pager_.log().region().header().database_id);
+    return origin && before_->root_stamp() <= LogPosition{origin->position};
   }
 
   // Whether `before_` has the rows as they are at `seen_`.
@@ -350,9 +364,8 @@ LogPosition position_after(const Log& log, CommitNumber number) {
   }
   Commits commits(log, begin, end.position);
   std::optional<Commit> next = commits.next();
-  bool ends_a_record = false;
-  for (; next && next->number <= number; next = commits.next()) ends_a_record = next->number == number;
-  return next && (ends_a_record || next->number == number + 1) ? next->begin : no_position;
+  while (next && next->number <= number) next = commits.next();
+  return next && next->previous == number ? next->begin : no_position;
 }
 
 Change wait(Database& database, Position from, std::chrono::nanoseconds timeout, const auto& make_watch) {

@@ -154,6 +154,20 @@ TEST_F(Batches, AWatcherMissesNoLaterMemberOfTheSameRecord) {
   EXPECT_EQ(wait_for_commit(db(), tickets[2].token, {}).kind, Change::Kind::certain);
 }
 
+TEST_F(Batches, AWatcherIsNeverCertainOfItsOwnTicketsChange) {
+  const std::vector<Ticket> tickets =
+      many(3, [&](Transaction& transaction, size_t index) { increment(transaction, key_of(index)); });
+  const auto look = [&](size_t index) {
+    return wait_for_change(db(), table_, Range::prefix(key_of(index)), tickets[index].token, {}).kind;
+  };
+  EXPECT_EQ(look(0), Change::Kind::possible);
+  EXPECT_EQ(look(1), Change::Kind::possible);
+  EXPECT_EQ(look(2), Change::Kind::none);
+  db().checkpoint();
+  put(key_of(2), "again");
+  EXPECT_EQ(look(2), Change::Kind::certain);
+}
+
 TEST_F(Batches, AChildThatABodyForksGetsAnErrorAndLeavesTheParentsBatchAlone) {
   pid_t child = -1;
   const auto body = [&](Transaction& transaction, size_t index) {

@@ -1,6 +1,7 @@
 #include "api/state.h"
 #include "operations/fixture.h"
 #include "txn/large/drain.h"
+#include "wharf/events.h"
 
 namespace wharf::test {
 namespace {
@@ -117,6 +118,69 @@ TEST_F(Watch, MissesNothingAcrossACheckpointOrAReopening) {
   EXPECT_EQ(look(Range::prefix(key_of(5)), before).kind, Kind::possible);
   EXPECT_FALSE(look(Range::prefix(key_of(1900)), before));
   EXPECT_TRUE(wait_for_commit(db(), before, 0s));
+}
+
+class WatchOfASpare : public Watch {
+ protected:
+  void SetUp() override {
+    Watch::SetUp();
+    set("key", "first");
+    since_ = backup(db(), path() + ".full", {.pace = full_speed}).next_since;
+    roll_back();
+  }
+
+  std::string spare() { return path() + ".spare"; }
+  void roll_back() { restore({path() + ".full"}, spare(), {.replace = true}); }
+  void take_increment(const std::string& value) {
+    set("key", value);
+    since_ = backup(db(), path() + value, {.since = since_, .pace = full_speed}).next_since;
+    restore({path() + value}, spare());
+  }
+
+  // Each kind of watch reports once, and is quiet from there.
+  void expect_possible(Database reader, Position seen) {
+    const Table table = reader.snapshot().find_table("main").value();
+    const Change found = wait_for_change(reader, table, {}, seen, 0s);
+    EXPECT_EQ(found.kind, Kind::possible);
+    EXPECT_FALSE(wait_for_change(reader, table, {}, found.position, 0s));
+    EXPECT_EQ(wait_for_commit(reader, seen, 0s).kind, Kind::possible);
+    Notifier notifier(reader);
+    notifier.expect_change(table, {}, seen);
+    const auto event = notifier.next();
+    ASSERT_TRUE(event);
+    EXPECT_EQ(event->change.kind, Kind::possible);
+  }
+
+  Position since_ = 0;
+};
+
+TEST_F(WatchOfASpare, MissesNoIncrement) {
+  for (int round = 0; round < 12; ++round) {
+    const Position seen = Database::open(spare()).snapshot().position();
+    take_increment(std::to_string(round));
+    expect_possible(round % 2 == 0 ? Database::open(spare()) : open_as_onlooker(spare()), seen);
+  }
+}
+
+TEST_F(WatchOfASpare, MissesNoRollbackOfAFileThatWasClosedOrCrashed) {
+  const Shared<Position> seen;
+  const auto write = [&](Database& writer) {
+    put_rows(writer, "main", {{"key", "later"}});
+    *seen = writer.snapshot().position();
+  };
+  for (int round = 0; round < 12; ++round) {
+    for (int crash = 0; crash < 3; ++crash) crash_after(spare(), {}, write);
+    if (round % 2 == 0) Database::open(spare());
+    roll_back();
+    if (round % 3 == 0) put_rows(Database::open(spare()), "other", {{"key", "value"}});
+    expect_possible(Database::open(spare()), *seen);
+  }
+}
+
+TEST_F(WatchOfASpare, IsQuietAcrossAReopening) {
+  const Position seen = Database::open(spare()).snapshot().position();
+  Database reader = Database::open(spare());
+  EXPECT_FALSE(wait_for_change(reader, reader.table("main"), {}, seen, 0s));
 }
 
 // A grafted leaf is older than the erase of a key that it comes to cover.
