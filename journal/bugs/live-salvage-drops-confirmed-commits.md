@@ -6,6 +6,8 @@
 
 **Fix.** It goes through `pin_latest`. If the cluster does not answer, it copies what is known to be confirmed, lists every table as doubtful, and says how to get all that the host has stored.
 
+**What failed.** The first fix took that silence for a doubt about the pages. A second tester showed that rows under a damaged branch then went to `lost+found`, and that sound indexes were marked for rebuilding. It is now only reported.
+
 **Test.** `Nodes.ASalvageOfAHostInUseSaysIfItCouldNotLearnTheLatestCommit`.
 
-**Cost.** One round of the cluster, or 10 s if that does not answer.
+**Cost.** One round of the cluster, or 10 s if that does not answer. A user who may only read cannot ask, and so always gets that warning on a host in use.

@@ -75,6 +75,7 @@ struct Input {
   const uint64_t& stale_reads;  // of pages that may lack changes
   const std::vector<std::string>& doubts;
   bool lacks_checkpoints = false;
+  bool may_be_behind = false;  // the pages are of one committed state, but its cluster may have a later one
 };
 
 class Salvage {
@@ -85,6 +86,7 @@ class Salvage {
         stale_reads_(input.stale_reads),
         doubts_(input.doubts),
         lacks_checkpoints_(input.lacks_checkpoints),
+        may_be_behind_(input.may_be_behind),
         walk_(pages_, page_limit_, stale_reads_, meter),
         output_(target) {}
 
@@ -120,8 +122,17 @@ class Salvage {
     }
     for (const std::string& doubt : doubts_) report_.losses.push_back({{}, {}, doubt});
     // A lost commit or layer may have changed any row, and a lost table's record may come from a free page.
-    if (!doubts_.empty() || !layers_known || !(catalogue_whole_ || others_known)) list_every_table();
+    const bool lists_all = !doubts_.empty() || !layers_known || !(catalogue_whole_ || others_known);
+    if (lists_all) list_every_table();
     mark_doubtful_indexes();
+    if (may_be_behind_) {  // which is no reason to doubt an index
+      report_.losses.push_back(
+          {{},
+           {},
+           "its cluster did not say which commit is the latest, so the last ones may be missing; for all "
+           "that this host has stored, stop its relay and programs, and salvage again"});
+      if (!lists_all) list_every_table();
+    }
     if (erased_copies_) compact(output_.flush(), {.pace = {.bytes_per_second = 0}});
     count_rows();
     return std::move(report_);
@@ -378,6 +389,7 @@ class Salvage {
   const uint64_t& stale_reads_;
   const std::vector<std::string>& doubts_;
   bool lacks_checkpoints_;
+  bool may_be_behind_;
   TolerantWalk walk_;
   Output output_;
   SalvageReport report_;
@@ -457,17 +469,12 @@ SalvageReport salvage_in_use(const File& source, const platform::Path& target,
   if (!pager) return salvage_files(source, true, target, on_progress);
   const Pager::LanePtr lane = pager->lane();
   const auto pin = [&] { lane->pin(Start::durable); };
-  std::vector<std::string> doubts;
-  if (caught([&] { pin_latest(*pager, pin); }, Errc::busy)) {
-    doubts.emplace_back(
-        "its cluster did not say which commit is the latest, so the last ones may be missing; for all that "
-        "this host has stored, stop its relay and programs, and salvage again");
-    pin();
-  }
+  const bool may_be_behind = caught([&] { pin_latest(*pager, pin); }, Errc::busy).has_value();
+  if (may_be_behind) pin();
   LivePages pages(*lane);
   PageId page_limit = source.status().size / lane->page_bytes();
   undamaged([&] { page_limit = tree::page_count(pages); });
-  return copy_out({pages, page_limit, 0, doubts}, std::array{&source}, target, on_progress);
+  return copy_out({pages, page_limit, 0, {}, false, may_be_behind}, std::array{&source}, target, on_progress);
 }
 
 // Nullopt unless the header shows a closed file. Nothing in one changes until it has been marked in use.

@@ -7,6 +7,7 @@
 #include <future>
 #include <thread>
 
+#include "base/record_tables.h"
 #include "history/backup_tokens.h"
 #include "operations/fixture.h"
 #include "replica/copy_receiver.h"
@@ -474,12 +475,21 @@ TEST_F(Nodes, ASalvageSaysIfItHasKeptCommitsThatWereNotConfirmed) {
 
 TEST_F(Nodes, ASalvageOfAHostInUseSaysIfItCouldNotLearnTheLatestCommit) {
   start_quorum();
+  a().db.update_deferred(
+      [](Transaction& writes) {  // an index of records, which must not be marked as doubtful
+        writes.put(writes.create_table(records::catalogue_name), "ships", "");
+        writes.create_table(records::rows_table_name("ships"));
+        writes.create_table(records::side_table_name("ships", "by_name"));
+      });
+  a().confirm_all();
+  b().follow(a());
+  b().confirm_all();
   a().put_deferred("returned", "1");
   b().follow(a());
   a().confirm_all();
   EXPECT_THAT(salvage(b_path_, dir_.file("behind")).losses,
               testing::Contains(testing::Field(&Loss::cause, testing::HasSubstr("may be missing"))));
-  EXPECT_EQ(contents_of(dir_.file("behind"))["t"], first_rows_);
+  EXPECT_EQ(contents_of(dir_.file("behind")), contents_of(b().db.snapshot()));
 }
 
 TEST_F(Nodes, AWriterWaitsForTheQuorumAndNeverFallsBack) {
