@@ -24,7 +24,9 @@ std::string text_cell(std::string_view text, const std::string& format) {
     if (!is_utf8(text)) reject("JSON cannot hold text that is not UTF-8; select hex() of that column");
     return json_string(text);
   }
-  if (!text.empty() && text.find_first_of(",\"\r\n") == std::string_view::npos) return std::string(text);
+  if (!text.empty() && !text.starts_with(byte_order_mark) &&
+      text.find_first_of(",\"\r\n") == std::string_view::npos)
+    return std::string(text);
   std::string cell = "\"";
   for (const char next : text) cell.append(next == '"' ? 2 : 1, next);
   return cell += '"';

@@ -387,6 +387,8 @@ test_columns() {
   wharf put awkward marked --hex efbbbf61 62
   wharf scan awkward marked | wharf load db --table marked-key --format scan
   prints $'efbbbf61\t62' wharf scan db marked-key --hex
+  wharf sql awkward 'select cast(key as text) as k, cast(value as text) as v from marked' --format csv | wharf load db -t marked-row --key k --value v
+  prints $'efbbbf61\t62' wharf scan db marked-row --hex
 }
 
 test_objects() {
