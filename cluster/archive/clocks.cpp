@@ -19,6 +19,10 @@ int64_t minus(uint64_t one, uint64_t other) {
   return static_cast<int64_t>(one - other);
 }
 
+uint64_t less(uint64_t time, uint64_t span) {
+  return time - std::min(time, span);
+}
+
 // A time namespace shifts the uptime. With no /proc, no other process's uptime is taken for this one's.
 uint64_t identify_boot() {
   std::string text;
@@ -41,39 +45,14 @@ int64_t step_between(const ClockName& before, const ClockName& after) {
   return std::abs(step) > step_ignored_max ? step : 0;
 }
 
-// The head is read first, since an archiver stores its reading before its head.
-struct Notes {
-  explicit Notes(Store& store) : head(read_head(store)), readings(names_in<ClockName>(store)) {}
+// Whether its host was the one that dated the commits.
+bool is_writers(const ClockName& reading) {
+  return reading.commit != 0;
+}
 
-  // A boot's first reading goes on from the latest of any other, and believes no more than a day since that.
-  uint64_t steady_time_of(const ClockName& now) const {
-    if (const auto own = std::ranges::find(readings, now.boot, &ClockName::boot); own != readings.end())
-      return own->steady + now.uptime - own->uptime;
-    ClockName latest = readings.empty() ? ClockName() : readings.back();
-    const RecordTime reach = head ? std::max(head->last.time, head->reach.time) : 0;
-    const auto is_far_before_head = [&](const ClockName& each) {
-      return each.time + clock_error_max < reach;
-    };
-    if (std::ranges::all_of(readings, is_far_before_head))  // its archiver notes nothing
-      latest = {.steady = latest.steady + reach - latest.time, .time = reach};
-    if (latest.steady == 0) return now.time;
-    return latest.steady + std::clamp<int64_t>(minus(now.time, latest.time), 0, clock_error_max);
-  }
-
-  // How far any clock has been behind this one since a steady time. The steady time began as the date.
-  uint64_t lead_since(int64_t steady, const ClockName& now) const {
-    int64_t least = 0;
-    for (const ClockName& each : readings) {
-      const int64_t lead = minus(each.time, each.steady);
-      least = static_cast<int64_t>(each.steady) <= steady ? lead : std::min(least, lead);
-    }
-    const int64_t lead = minus(now.time, now.steady) - least;
-    return lead > step_ignored_max ? lead : 0;
-  }
-
-  std::optional<Head> head;
-  Readings readings;  // by their steady times
-};
+bool agree(const ClockName& one, const ClockName& other) {
+  return step_between(one, other) == 0 && is_writers(one) == is_writers(other);
+}
 
 // Each boot's readings, in their order.
 std::map<uint64_t, Readings> by_boot(const Readings& readings) {
@@ -85,9 +64,6 @@ std::map<uint64_t, Readings> by_boot(const Readings& readings) {
 
 // Those between two others that say the same.
 std::vector<std::string> needless_among(const Readings& own) {
-  const auto agree = [](const ClockName& one, const ClockName& other) {
-    return step_between(one, other) == 0 && (one.commit == 0) == (other.commit == 0);
-  };
   std::vector<std::string> names;
   for (size_t kept = 0, at = 1; at + 1 < own.size(); ++at) {
     if (agree(own[kept], own[at]) && agree(own[at], own[at + 1]) && agree(own[kept], own[at + 1])) {
@@ -104,6 +80,7 @@ struct Run {
   Range shown;        // the times that it may have shown
   Range commits;      // that it may have dated
   CommitNumber last;  // at its first reading
+  RecordTime began;   // by then it was a writer's
   Range repeated{};   // of the times shown, those that had come before
   Range skipped{};    // by the step that ends it
 };
@@ -111,13 +88,16 @@ struct Run {
 // If no archiver saw a step, it is taken to lie no further before the next reading than its own size.
 // Otherwise a small correction would put all the time without an archiver in doubt.
 void add_runs(const Readings& own, std::vector<Run>& runs) {
-  const auto less = [](uint64_t time, uint64_t span) { return time - std::min(time, span); };
-  runs.push_back({{less(own[0].time, own[0].uptime), UINT64_MAX}, {0, UINT64_MAX}, own[0].commit});
-  for (size_t at = 1; at < own.size(); ++at) {
-    const ClockName &before = own[at - 1], &after = own[at];
+  for (size_t at = 0; at < own.size(); ++at) {
+    const ClockName before = at == 0 ? ClockName() : own[at - 1], &after = own[at];
+    if (!is_writers(after)) continue;
+    const uint64_t unseen = after.uptime - before.uptime;
+    if (!is_writers(before)) {
+      runs.push_back({{less(after.time, unseen), UINT64_MAX}, {0, UINT64_MAX}, after.commit, after.time});
+      continue;
+    }
     const int64_t step = step_between(before, after);
     if (step == 0) continue;
-    const uint64_t unseen = after.uptime - before.uptime;
     const RecordTime left = before.time + unseen;
     const uint64_t slack = std::min<uint64_t>(unseen, std::abs(step));
     Run& run = runs.back();
@@ -125,8 +105,11 @@ void add_runs(const Readings& own, std::vector<Run>& runs) {
     run.commits.high = after.commit;
     if (step > 0) run.skipped = {less(left, slack), after.time};
     const RecordTime first = less(after.time, step < 0 ? slack : 0);
-    runs.push_back(
-        {{first, UINT64_MAX}, {before.commit, UINT64_MAX}, after.commit, {first, step < 0 ? left : 0}});
+    runs.push_back({{first, UINT64_MAX},
+                    {before.commit, UINT64_MAX},
+                    after.commit,
+                    first,
+                    {first, step < 0 ? left : 0}});
   }
 }
 
@@ -143,38 +126,41 @@ ClockName read_clock() {
 
 void ClockNotes::note(const ClockName& reading, bool insists) {
   const std::optional<ClockName> before = std::exchange(before_, reading);
-  const bool has_stepped = before && step_between(*before, reading) != 0;
-  if (before && !has_stepped && !insists && reading.uptime < stored_at_ + note_gap) return;
+  const bool has_changed = before && !agree(*before, reading);
+  if (before && !has_changed && !insists && reading.uptime < stored_at_ + note_gap) return;
   stored_at_ = reading.uptime;
-  Notes notes(store_);
-  const auto add = [&](ClockName name) {
-    name.steady = notes.steady_time_of(name);
-    put_object(store_, spelled(name), {});
-    if (std::ranges::count(notes.readings, pack(name), pack<ClockName>) == 0) notes.readings.push_back(name);
-  };
-  if (has_stepped) add(*before);
-  add(reading);
-  store_.remove(needless_among(by_boot(notes.readings)[reading.boot]));
+  if (has_changed) put_object(store_, spelled(*before), {});
+  put_object(store_, spelled(reading), {});
+  store_.remove(needless_among(by_boot(names_in<ClockName>(store_))[reading.boot]));
 }
 
+// Readings of different boots are never compared, since a leap between them looks like time that passed.
 RecordTime time_surely_ago(Store& store, std::chrono::milliseconds age, const ClockName& now) {
   if (age.count() == 0) return now.time;
-  const Notes notes(store);
-  ClockName placed = now;
-  placed.steady = notes.steady_time_of(now);
-  // A day of a leap across a restart has passed for time that went by.
-  uint64_t span = age.count();
-  span += std::min(notes.lead_since(minus(placed.steady, span), placed), clock_error_max);
-  span += notes.lead_since(minus(placed.steady, span), placed);
-  return now.time - std::min(now.time, span);
+  Readings readings = names_in<ClockName>(store);
+  readings.push_back(now);
+  const RecordTime by_date = less(now.time, age.count());
+  int64_t leap = 0;
+  for (const auto& [boot, own] : by_boot(readings)) {
+    const ClockName& last = own.back();
+    if (last.time > now.time + clock_error_max) continue;  // its dates do not tell how old it is
+    for (size_t at = 1; at < own.size(); ++at) {
+      const ClockName& before = own[at - 1];
+      if (boot != now.boot && !is_writers(before)) continue;
+      // Were an unseen step always taken to be recent, it would count for good once no archiver runs here.
+      const uint64_t until = std::min(own[at].uptime, before.uptime + 2 * note_gap);
+      if (less(last.time, last.uptime - until) > by_date) leap = std::max(leap, step_between(before, last));
+    }
+  }
+  return less(by_date, leap);
 }
 
 bool is_in_doubt(Store& store, RecordTime time, CommitNumber commit, RecordTime commits_time) {
-  Readings readings = names_in<ClockName>(store);
-  std::erase_if(readings, [](const ClockName& each) { return each.commit == 0; });
   std::vector<Run> runs;
-  for (const auto& [boot, own] : by_boot(readings)) add_runs(own, runs);
-  const auto showed_it_later = [&](const Run& run) { return run.shown.has(time) && run.last >= commit; };
+  for (const auto& [boot, own] : by_boot(names_in<ClockName>(store))) add_runs(own, runs);
+  const auto showed_it_later = [&](const Run& run) {
+    return run.shown.has(time) && run.began < time && run.last >= commit;
+  };
   return std::ranges::any_of(runs, [&](const Run& run) {
     if (run.shown.has(time) && run.repeated.has(time) && commit < run.last) return true;
     // If that run's dates were too early, the commit may have been made after the time.

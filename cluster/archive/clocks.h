@@ -8,7 +8,7 @@
 
 namespace wharf::archive {
 
-// This host's, with no commit, and with no steady time yet.
+// This host's, with no commit.
 ClockName read_clock();
 
 // Keeps one archiver's readings in the archive.
@@ -16,7 +16,7 @@ class ClockNotes {
  public:
   explicit ClockNotes(Store& store) : store_(store) {}
 
-  // It stores the first reading, one each hour, those on both sides of a step, and any on which the caller `insists`.
+  // It stores the first reading, one each hour, those on both sides of a step or a change of role, and any on which the caller `insists`.
   void note(const ClockName& reading, bool insists);
   void forget() { before_.reset(); }  // since the place may have been emptied
 
@@ -26,7 +26,7 @@ class ClockNotes {
   uint64_t stored_at_ = 0;  // by the uptime
 };
 
-// A time such that all that is dated before it is really `age` old, though a clock has leapt forward meanwhile.
+// A time such that all that is dated before it is really `age` old, though this clock or a writer's was seen to leap forward.
 RecordTime time_surely_ago(Store& store, std::chrono::milliseconds age, const ClockName& now = read_clock());
 
 // Whether a step of a writer's clock leaves it open that `commit`, which the dates make the last before `time`, was that.

@@ -125,7 +125,6 @@ struct YieldName {
 
 // One look at a host's clocks, in milliseconds.
 struct ClockName {
-  uint64_t steady = 0;  // the archive's own time, which no step of a clock moves
   uint64_t boot = 0;
   uint64_t uptime = 0;
   RecordTime time = 0;

@@ -75,7 +75,9 @@ class Pruner {
         return log.name.last.number > hold.numbers.low && log.name.parent.number < hold.numbers.high;
       });
     }
-    for (const auto& files : {catalog_.partial_files(), store_.list(HoldName::folder)}) {
+    for (const auto& files : {catalog_.partial_files(), store_.list(HoldName::folder),
+                              store_.list(ClockName::folder), store_.list(ReignName::folder),
+                              store_.list(YieldName::folder), store_.list(DatabaseName::folder)}) {
       for (const Listed& file : files) {
         const auto name = parse<PartialName>(file.name);
         if (name && has_lapsed(name->time)) {
@@ -148,10 +150,12 @@ class Pruner {
            std::ranges::any_of(path.bases, [&](const Base* base) { return is_recent(base->name); });
   }
 
-  // Without the commits that show this, it would answer for their times.
+  // Without the commits that show this, it would answer for their times. A small error does not count, since
+  // an idle database's bases all have its last commit's date, and what it erased would never go.
   bool is_dated_too_early(const Moment& commit) {
     return commit.time != 0 &&
-           earlier_commit_dated_in(catalog_, id_of(commit), {commit.time, since_}).has_value();
+           earlier_commit_dated_in(catalog_, id_of(commit), {commit.time + clock_error_max, since_})
+               .has_value();
   }
 
   void keep_way_to(CommitId last) {

@@ -6,16 +6,17 @@
 
 **Cause.** By the dates alone, a leap forward looks like a time with no archiver.
 
-**Fix.** Archivers store readings of the date, the uptime and the boot's id. Pruning lengthens its period by each leap that those show. Across a restart it believes at most a day, and adds that day too if the gap was longer.
+**Fix.** Archivers store readings of the date, the uptime and the boot's id. Pruning lengthens its period by a leap that the readings of one boot show, if that is its own or a writer's.
 It writes nothing for this, and never keeps less than it did.
 
-**Tests.** `NotedClock.That*`, and `NotedByAnArchiver.AClockThatWasBehind*`, which was seen to fail without the fix.
+**Tests.** `NotedClock.That*`, `NotedClock.Of*` and `NotedByAnArchiver.AClockThatWasBehind*`.
 
-**Cost.** Two empty objects for each boot or step, and three small requests an hour. After a leap, or over a day with no archiver and a restart, more stays for one period.
-An archive that nobody writes any more keeps its last period once its host has restarted, unless it is pruned with `--since` or `--keep 0s`.
+**Cost.** Two empty objects for each boot, step or change of role, and three small requests an hour. After a leap, more stays for about one period.
+If a writer's boot ended with its clock far ahead, that happens when the true time gets there.
 
-**Left.** A restart with a clock that is less than two days ahead still prunes up to a day early, as do two larger leaps at restarts in one period. Nothing on the host tells that from a night with the power off.
+**What failed.** acd1882a also compared boots, through a steady time that believed at most a day across a restart. Another tester, also a model, showed three ways in which that lengthened pruning for good:
+a weekly job on fresh machines kept all 30 bases of 30 weeks, and old bases stayed after a standby had started with its clock ahead, or had run for two seconds with it behind. That part was removed before the release.
 
-**Rejected, by reasoning.** Believing no time across a restart. A job that takes a base each night on a fresh machine would then never prune.
+**Left.** A clock that is ahead from the start of a boot still prunes early. Nothing on the host tells that from a time with the power off.
 
-**Script.** `archive/clock-that-is-hours-ahead-at-a-boot-prunes-early`.
+**Script.** `archive/clock-that-is-ahead-at-a-boot-prunes-early`.

@@ -12,8 +12,13 @@
 
 **Cost.** Those objects stay until a base with a sound date has left the period.
 
-## An error of under a day
+An idle database's bases all have its last commit's date, so erased rows stay that long too, even with `--keep 0s`: `archive/erased-rows-stay-after-a-large-step-back`.
 
-**Fix.** Pruning keeps the base before for an error of any size. If the clock stays behind for longer than the period, the [noted step](time-after-a-step-back-gave-the-first-reading.md) still refuses the times that it skips when it is put right.
+## Open: an error of under a day
 
-**Test.** `ClockThatIsBehind.ByAnHourStillShowsAfterAPruning`, seen to fail without the fix. That fixture had dated its base a second before its own first commit, by accident, and now gives both one time. No expectation changed.
+A [noted step](time-after-a-step-back-gave-the-first-reading.md) refuses the times that the clock skips when it is put right. If it stays back, a pruned time that came twice gives its second moment: `archive/pruned-time-after-a-small-step-gives-later-rows`.
+
+**What failed.** In acd1882a, pruning kept the base before for an error of any size. A tester, which is a model, then put the clock back by 2 s just before erasing a row, and no pruning removed that row.
+Such steps are common, so the margin of a day is back. `ClockThatIsBehind.ByAnHourLetsTheLogBeforeTheLastBaseGo` was seen to fail without it.
+
+**Left to try.** Store with a base the time from which it may answer, so that nothing older need stay. That would cure both, and changes the format.

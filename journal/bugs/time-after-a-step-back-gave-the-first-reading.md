@@ -14,10 +14,14 @@ That also covers the times after a commit that was dated ahead. It refuses a tim
 
 **Tests.** `NotedClock.Puts*`, and `NotedByAnArchiver.AStepBack*`, which was seen to fail without the fix. The tester's script with the idle second still passes.
 
+**Roles.** Another tester, also a model, found two faults in that before its release. A standby's step was taken to lie just before its next promotion, so sound times were refused.
+And a promoted standby was taken to have shown all times since its boot, which undid a refusal. Now a reading is stored on both sides of a change of role, only a writer's steps count, and a clock vouches only for times since it became a writer's.
+`NotedClock.PutsNothingInDoubtByAStepOnAStandby` and `PutsSkippedTimesInDoubtAfterAFailoverToo` were seen to fail without that.
+
 **Cost.** A step puts at most twice its own size in doubt. A paused virtual machine looks like a step forward, so the times of its pause can be refused.
 
 **Left.** Readings show nothing of a step across a restart, or of one that is taken back before an archiver runs. The dates are then just those of a right clock, so no restore could tell.
-If no archiver ran, they show a step's size but not its moment. It is taken to be recent, since otherwise a correction of seconds would put a whole day without an archiver in doubt.
-A cure would need the uptime in each record of the log, which is a new format.
+If no archiver ran, or it was paused or could not reach its place, they show a step's size but not its moment. It is taken to be recent, since otherwise a correction of seconds would put a whole day without an archiver in doubt.
+A cure would need the uptime in each record of the log, which is a new format. For a place that is out of reach, it would do to read the clock apart from the rounds and queue the readings. That was not tried.
 
-**Scripts.** `archive/time-that-came-twice-unseen-gives-the-first` and `archive/commit-dated-early-unseen-gives-later-rows`.
+**Scripts.** `archive/time-that-came-twice-unseen-gives-the-first`, `archive/step-beside-a-paused-archiver-gives-the-first` and `archive/commit-dated-early-unseen-gives-later-rows`.

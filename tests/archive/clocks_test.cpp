@@ -69,14 +69,46 @@ TEST_F(NotedClock, ThatIsRightKeepsJustThePeriodInFewObjects) {
 
 TEST_F(NotedClock, ThatLeapsAheadPrunesNothingOfThePeriod) {
   step(30 * day);
-  EXPECT_THAT(kept(), testing::AllOf(testing::Ge(7 * day), testing::Le(8 * day)));
+  EXPECT_EQ(kept(), 7 * day);
   pass(9 * day);
   EXPECT_EQ(kept(), 7 * day - 30 * day);  // all that is left has the wrong dates
 }
 
-TEST_F(NotedClock, ThatStartsAheadPrunesNothingOfThePeriod) {
-  restart_after(0, 30 * day);
+TEST_F(NotedClock, ThatLeapsAheadAndStaysSoAfterARestartPrunesNothingOfThePeriod) {
+  step(30 * day);
+  restart_after(hour, 0);
   EXPECT_EQ(kept(), 7 * day);
+}
+
+TEST_F(NotedClock, ThatLeapsAheadUnseenCountsOnlyForAboutAPeriod) {
+  pass(hour);
+  now_.time += 30 * day;
+  EXPECT_EQ(kept(), 7 * day);
+  pass(8 * day);
+  EXPECT_EQ(kept(), 7 * day - 30 * day);
+}
+
+TEST_F(NotedClock, ThatLeapsFarAheadUntilARestartHoldsUpNoPruning) {
+  step(3000 * day);
+  restart_after(hour, -3000 * day);
+  EXPECT_EQ(kept(), 7 * day);
+}
+
+TEST_F(NotedClock, OfAFreshMachineEachWeekKeepsJustThePeriod) {
+  for (int week = 0; week < 10; ++week) restart_after(7 * day, 0);
+  EXPECT_EQ(kept(), 7 * day);
+}
+
+TEST_F(NotedClock, OfAStandbyHoldsUpNoOtherHostsPruning) {
+  uint64_t boot = 7;
+  for (const int64_t error : {-20 * day, 2 * hour}) {
+    ClockNotes notes(*store_);
+    notes.note({.boot = ++boot, .uptime = second, .time = now_.time + error}, false);
+    run_for(hour);
+    EXPECT_EQ(kept(), 7 * day);
+    notes.note({.boot = boot, .uptime = second + hour, .time = now_.time}, false);
+    EXPECT_EQ(kept(), 7 * day);
+  }
 }
 
 TEST_F(NotedClock, ThatIsSetFarBackAndPartlyForwardKeepsWhatItDatedMeanwhile) {
@@ -84,21 +116,6 @@ TEST_F(NotedClock, ThatIsSetFarBackAndPartlyForwardKeepsWhatItDatedMeanwhile) {
   const ClockName misdated = commit();
   step(20 * day);
   EXPECT_LT(time_surely_ago(*store_, 7 * 24h, now_), misdated.time);
-}
-
-TEST_F(NotedClock, ThatIsAheadOfTheArchiversPrunesNothingOfThePeriod) {
-  now_ = {.boot = 7, .uptime = 50 * day, .time = now_.time + 30 * day};
-  EXPECT_EQ(kept(), 7 * day);
-}
-
-TEST_F(NotedClock, GivesWayToTheHeadOfAnArchiverThatNotesNothing) {
-  pass(30 * day);
-  put_object(*store_, head_name, bytes_of(Head{.reach = {now_.time}}));
-  ++now_.boot;
-  EXPECT_EQ(kept(), 7 * day);
-  store_->remove({store_->list(ClockName::folder).at(0).name});
-  now_.time += 30 * day;
-  EXPECT_EQ(kept(), 7 * day);
 }
 
 TEST_F(NotedClock, PutsOnlyTheTimesThatCameAgainInDoubt) {
@@ -133,6 +150,35 @@ TEST_F(NotedClock, PutsTheSkippedTimesOfACommitThatWasDatedEarlyInDoubt) {
   EXPECT_FALSE(is_doubted(now_.time + second, early));
 }
 
+TEST_F(NotedClock, PutsSkippedTimesInDoubtAfterAFailoverToo) {
+  restart_after(day, -hour);
+  const ClockName early = commit();
+  step(hour);
+  ClockNotes(*store_).note({.boot = 7, .uptime = day, .time = now_.time, .commit = now_.commit}, false);
+  EXPECT_TRUE(is_doubted(now_.time - hour / 2, early));
+}
+
+TEST_F(NotedClock, PutsNothingInDoubtByAStepOnAStandby) {
+  for (const int64_t span : {hour, -hour}) {
+    const CommitNumber last = std::exchange(now_.commit, 0);
+    run_for(second);
+    step(span);
+    run_for(3 * hour);
+    const ClockName anothers{.time = now_.time - 60 * second, .commit = last + 1};
+    now_.commit = last + 2;
+    run_for(second);
+    notes_.note(now_, true);
+    EXPECT_FALSE(is_doubted(anothers.time + second, anothers));
+  }
+}
+
+TEST_F(NotedClock, IsStoredOnBothSidesOfAChangeOfRole) {
+  run_for(second);
+  now_.commit = 0;
+  run_for(second);
+  EXPECT_EQ(store_->list(ClockName::folder).size(), 3U);
+}
+
 TEST_F(NotedClock, PutsNothingInDoubtByAnIdleLeapThatIsTakenBack) {
   const ClockName last = commit();
   step(hour);
@@ -162,7 +208,7 @@ class NotedByAnArchiver : public Archive {
     write();
     take_base();
     store_ = open_store({place_});
-    reading_ = names_in<ClockName>(*store_).back();
+    reading_ = std::ranges::max(names_in<ClockName>(*store_), {}, &ClockName::uptime);
   }
 
   std::optional<State> first_;
@@ -172,7 +218,7 @@ class NotedByAnArchiver : public Archive {
 
 TEST_F(NotedByAnArchiver, AClockThatWasBehindHoldsUpPruningButForThatToNothing) {
   reading_.time -= day;
-  reading_.steady += hour;
+  ++reading_.uptime;
   put_object(*store_, spelled(reading_), {});
   expect_command({"archive", "prune", place_, "--keep", "1ms"}, 0, "removed 0 objects");
   expect_command({"archive", "prune", place_, "--keep", "0s"}, 0);

@@ -83,7 +83,8 @@ TEST_F(Pruning, RemovesAnUnfinishedBaseOnlyOnceItsHoldHasLapsed) {
   store_->remove({spelled(hold)});
   hold.time -= HoldName::lifetime + 1;
   put_object(*store_, spelled(hold), {});
-  put_object(*store_, "base/" + spelled(PartialName{hold.time}), {});
+  for (const std::string folder : {"base/", "clock/", "reign/", "yield/", "database/"})
+    put_object(*store_, folder + spelled(PartialName{hold.time}), {});
   prune(*store_, 0, false);
   EXPECT_EQ(files_in(""), files);
 }
@@ -198,16 +199,12 @@ TEST_F(ClockThatIsBehind, StillShowsAfterAPruning) {
   EXPECT_THROW(find_goal(catalog, {Goal::Kind::time, true_time_ + 5}), Error);
 }
 
-TEST_F(ClockThatIsBehind, ByAnHourStillShowsAfterAPruning) {
+TEST_F(ClockThatIsBehind, ByAnHourLetsTheLogBeforeTheLastBaseGo) {
   const RecordTime start = wrong_time_ + 100 * day, hour = day / 24;
-  commit_at(start - day);
-  put_base();
   for (const RecordTime time : {start, start + 10, start - hour}) commit_at(time);
   put_base();
-  commit_at(start + 2 * day);
-  prune(*store_, start + day, false);
-  Catalog catalog(*store_);
-  EXPECT_THROW(find_goal(catalog, {Goal::Kind::time, start + 5}), Error);
+  prune(*store_, start + hour, false);
+  EXPECT_THAT(files_in("log"), testing::IsEmpty());
 }
 
 TEST_F(ClockThatIsBehind, LetsNoParentAnswerAloneIfItsChildMayBeDatedFarTooLate) {

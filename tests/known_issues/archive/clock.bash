@@ -10,6 +10,12 @@ put() { "${on[@]}" "${wharf:?}" put db t k "$1" || cannot "a put failed"; sleep 
 start_archiver() { "${on[@]}" "$wharf-relay" db --archive ar --archive-every 0.2s 2>>relay.said & sleep 1; }
 stop_archiver() { kill $!; wait; }
 
+# Usage: after_a_restart PROGRAM ARGUMENT... It replaces the shell, and has a new boot's id.
+after_a_restart() {
+  cat /proc/sys/kernel/random/uuid >boot
+  exec unshare -rm sh -c 'mount --bind boot /proc/sys/kernel/random/boot_id && exec "$@"' - "${on[@]}" "$@"
+}
+
 # Usage: expect_wanted TIME IF-REFUSED. The latter is `right` or `wrong`.
 expect_wanted() {
   "$wharf" restore out --archive ar --until "$1" >said 2>&1 || "$2" "$(<said)"
