@@ -22,3 +22,5 @@ A [noted step](time-after-a-step-back-gave-the-first-reading.md) refuses the tim
 Such steps are common, so the margin of a day is back. `ClockThatIsBehind.ByAnHourLetsTheLogBeforeTheLastBaseGo` was seen to fail without it.
 
 **Left to try.** Store with a base the time from which it may answer, so that nothing older need stay. That would cure both, and changes the format.
+
+**A test that failed now and then.** The fixture dates its last commit 10 ms after a real one, so `PrunesWhatSeemsFarAheadOnlyOnceThePeriodHasPassed` pruned before that date in 9 of 750 runs. It now waits for it, and passed 1,500 times.

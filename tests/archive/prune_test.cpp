@@ -173,6 +173,7 @@ class ClockThatIsBehind : public Archive {
 
 TEST_F(ClockThatIsBehind, PrunesWhatSeemsFarAheadOnlyOnceThePeriodHasPassed) {
   EXPECT_EQ(prune(*store_, wrong_time_ - 7 * day, false).objects, 0U);
+  while (record_time_now() <= last_.time) std::this_thread::yield();  // it is dated up to 10 ms ahead
   prune(*store_, record_time_now(), false);
   EXPECT_EQ(files_in("log").size(), 1U);
 }
