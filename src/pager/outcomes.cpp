@@ -39,7 +39,26 @@ LogPosition Outcomes::must_see() {
 
 void Outcomes::orphan(LogPosition position) const {
   region_->flush.orphaned.raise(position);
+  std::atomic<uint64_t>& own = last_own_doubt();
+  for (uint64_t seen = own.load();
+       seen < number_of(position) && !own.compare_exchange_weak(seen, number_of(position));) {
+  }
   platform::process_counter().fetch_add(1);
+}
+
+// It outlasts the handle. Another database may share it, so it is only a bound.
+std::atomic<uint64_t>& Outcomes::last_own_doubt() const {
+  return platform::process_mark(region_.header().database_id);
+}
+
+std::optional<uint64_t> Outcomes::unsettled_doubts() {
+  const uint64_t doubts = platform::process_counter().load();
+  if (doubts == doubts_settled_.load() || !awaits_relay(region_)) return std::nullopt;
+  const LogPosition last = std::min(
+      {LogPosition{last_own_doubt().load()}, region_->flush.orphaned.load(), region_->log.head.key()});
+  if (last != no_position && !is_plainly_confirmed(region_, last)) return doubts;
+  note_settled(doubts);
+  return std::nullopt;
 }
 
 // The flush spares other processes a commit that turns up much later.

@@ -78,12 +78,17 @@ class Outcomes {
   DeathWatch& death_watch() { return deaths_; }
   // Call it before taking a snapshot, which must then be at this position or later.
   LogPosition must_see();
+  // The count of this process's doubts, if a commit among them may still await the cluster's word. Pass it on once a
+  // snapshot of the latest commit has begun.
+  std::optional<uint64_t> unsettled_doubts();
+  void note_settled(uint64_t doubts) { doubts_settled_.raise(doubts); }
   LogPosition ordered_at_open() const { return ordered_at_open_; }
 
  private:
   void await(Committer& committer, LogPosition position, LogPosition in_doubt, const Deadline& deadline);
   [[noreturn]] void rethrow_as_doubt(LogPosition in_doubt) const;
   void orphan(LogPosition position) const;
+  std::atomic<uint64_t>& last_own_doubt() const;
   void adopt_orphans(uint64_t doubts);
   void note_doubt(LogPosition position);
   void refuse_reader_behind_damage(LogPosition position) const;
@@ -94,6 +99,7 @@ class Outcomes {
   LogPosition ordered_at_open_{};
 
   Atomic<uint64_t> doubts_seen_{};  // of this process's, over all its handles
+  Atomic<uint64_t> doubts_settled_{};
   Atomic<LogPosition> must_see_{};
   AtomicPair<LogPosition> last_deferred_{};  // and its token
 

@@ -70,10 +70,6 @@ void check_is_not_replaced(const FileSet& files) {
        "and open the database again");
 }
 
-bool is_plainly_confirmed(const Pager& pager, LogPosition position) {
-  return position <= pager.confirmed() && was_rewritten(pager.log().region(), position) == Rewritten::no;
-}
-
 Finding look_up(Pager& pager, Ticket ticket) {
   return pager.ask_history([&](const History& history) { return history.find_token(ticket.token); });
 }
@@ -231,7 +227,7 @@ void report_lost_deferrals(Pager& pager, const Committer& committer, bool gives_
   Deferrals& deferrals = pager.outcomes().deferrals();
   if (!is_node(pager.log().region()) && !deferrals.has_untold_loss()) return;
   const auto is_kept = [&](Ticket ticket) {
-    if (is_plainly_confirmed(pager, LogPosition{ticket.position})) return true;
+    if (is_plainly_confirmed(pager.log().region(), LogPosition{ticket.position})) return true;
     const auto find = [&] {
       const bool leads = WriteGate(pager.log()).admits(committer.tenure());
       const Finding found = look_up(pager, ticket);
@@ -248,7 +244,7 @@ void report_lost_deferrals(Pager& pager, const Committer& committer, bool gives_
 
 void await_deferred(Pager& pager, const Deadline& deadline) {
   if (pager.outcomes().deferrals().has_untold_loss()) fail_lost_deferrals(pager);
-  if (is_plainly_confirmed(pager, pager.outcomes().last_deferred())) return;
+  if (is_plainly_confirmed(pager.log().region(), pager.outcomes().last_deferred())) return;
   const auto find = [&] { return pager.find(pager.outcomes().last_ticket()); };
   if (await_settled(pager, find, deadline).fate != Fate::pending) return;
   if (deadline.interrupted()) fail_unconfirmed(pager.path());

@@ -96,6 +96,8 @@ void*& thread_pointer();
 
 // One word for the whole process, 0 at first. It is pager/outcomes.cpp's.
 std::atomic<uint64_t>& process_counter();
+// The same, with a word for each key. Two keys may share one.
+std::atomic<uint64_t>& process_mark(uint64_t key);
 
 // Finds what this process last left under `key`, if that still lives. It leaves `successor` there first, unless that is null.
 std::shared_ptr<void> process_object(std::pair<const void*, uint64_t> key,

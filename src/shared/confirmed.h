@@ -24,6 +24,11 @@ inline LogPoint confirmed(const Region& region) {
   return later.position <= released.position ? later : released;
 }
 
+// If not, only the history can tell: *confirmed* also passes positions that were undone.
+inline bool is_plainly_confirmed(const Region& region, LogPosition position) {
+  return position <= confirmed(region).position && was_rewritten(region, position) == Rewritten::no;
+}
+
 // Whether commits have been ordered that a relay has yet to release.
 inline bool has_tail(const Region& region) {
   return awaits_relay(region) && region->node.released.point().commit != region->log.indexed.point().commit;

@@ -136,8 +136,14 @@ Engine::WorkspacePtr Engine::begin_local() {
   return begin_confirmed();
 }
 
+// After outcome_unknown a plain snapshot is taken as the last word, even if it would otherwise be local.
 Engine::WorkspacePtr Engine::begin_snapshot() {
-  return pager_.options().local_reads ? begin_local() : begin_latest(no_position);
+  if (!pager_.options().local_reads) return begin_latest(no_position);
+  const std::optional<uint64_t> doubts = pager_.outcomes().unsettled_doubts();
+  if (!doubts) return begin_local();
+  WorkspacePtr result = begin_latest(no_position);
+  pager_.outcomes().note_settled(*doubts);
+  return result;
 }
 
 Engine::WorkspacePtr Engine::begin_fresh(const Freshness& freshness) {

@@ -505,7 +505,7 @@ TEST_F(Nodes, AWriterWaitsForTheQuorumAndNeverFallsBack) {
 
   Database impatient = Database::open(a_path_, node_options(20ms));
   EXPECT_THAT([&] { put(impatient, "in doubt"); }, FailsWith(Errc::outcome_unknown, "cluster"));
-  EXPECT_FALSE(a().rows().contains("in doubt"));
+  EXPECT_FALSE(contents_of(a().db.snapshot(Freshness::local()))["t"].contains("in doubt"));
   a().confirm_all();  // or that timeout would stop the flood, and not its length
   const auto flood = [&] {
     for (uint64_t row = 0; row < 1000; ++row) put_deferred(impatient, key_of(row), patterned(900, row));
@@ -766,6 +766,51 @@ TEST_F(Nodes, TheLatestStateNeedsARoundThatBeganAfterTheReadDid) {
     node->relay.release_reads(earlier + 1);
     EXPECT_EQ(reader.get().number, node->relay.confirmed().number);
   }
+}
+
+class NodesInDoubt : public Nodes {
+ protected:
+  NodesInDoubt() { start_quorum(); }
+
+  Database open_hasty() const { return Database::open(a_path_, node_options(20ms)); }
+  void put_in_doubt(Bytes key) const {
+    Database db = Database::open(a_path_, node_options(500ms));
+    EXPECT_THAT(
+        [&] { db.update([&](Transaction& writes) { writes.put(writes.create_table("t"), key, "row"); }); },
+        FailsWith(Errc::outcome_unknown, ""));
+  }
+};
+
+TEST_F(NodesInDoubt, AReadThatIsLocalByDefaultDoesNotCallTheProcesssCommitAbsent) {
+  Database earlier = open_hasty();
+  put_in_doubt("second");
+  Database later = open_hasty();
+  for (Database* db : {&earlier, &later}) {
+    EXPECT_THAT([&] { (void)db->snapshot(); }, FailsWith(Errc::busy, ""));
+    EXPECT_EQ(contents_of(db->snapshot(Freshness::local()))["t"], first_rows_);
+  }
+  a().confirm_all();
+  for (Database* db : {&earlier, &later}) EXPECT_TRUE(contents_of(db->snapshot())["t"].contains("second"));
+}
+
+TEST_F(NodesInDoubt, AnotherProcesssCommitStopsNoLocalRead) {
+  put_in_doubt("second");
+  a().confirm_all();
+  EXPECT_EQ(a().rows().size(), 2U);
+  EXPECT_TRUE(Child([&] { put_in_doubt("third"); }).succeeds());
+  EXPECT_EQ(a().rows().size(), 2U);
+}
+
+// Another host may still have it.
+TEST_F(NodesInDoubt, ACommitThatWasUndoneIsAbsentOnlyAfterARound) {
+  put_in_doubt("second");
+  fail_over();
+  EXPECT_THAT([&] { (void)open_hasty().snapshot(); }, FailsWith(Errc::busy, ""));
+
+  a().confirm_all();
+  a().relay.release_reads(a().relay.read_ticket() + 1);
+  EXPECT_EQ(a().rows(), first_rows_);
+  EXPECT_EQ(a().rows(), first_rows_);  // with no second round
 }
 
 TEST_F(Nodes, NoCommitFollowsALostDeferredOneThatNobodyHasAskedAbout) {

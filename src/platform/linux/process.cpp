@@ -248,6 +248,11 @@ std::atomic<uint64_t>& process_counter() {
   return counter;
 }
 
+std::atomic<uint64_t>& process_mark(uint64_t key) {
+  static std::array<std::atomic<uint64_t>, 1021> marks;
+  return marks[key % marks.size()];
+}
+
 // A child of _Fork may find the mutex held, and so has its own.
 std::shared_ptr<void> process_object(std::pair<const void*, uint64_t> key,
                                      const std::shared_ptr<void>& successor) {

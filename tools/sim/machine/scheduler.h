@@ -30,6 +30,7 @@ struct Process {
   uint32_t container = 0;  // it can take the shared memory from a paused process only of the same one
   std::set<const char*> lost_pages;                                         // of its read-only mappings
   std::atomic<uint64_t> counter{};                                          // platform::process_counter
+  std::atomic<uint64_t> mark{};                                             // platform::process_mark
   std::map<std::pair<const void*, uint64_t>, std::weak_ptr<void>> objects;  // platform::process_object
   std::multiset<void*> lifelines;  // the words of those that it holds
 

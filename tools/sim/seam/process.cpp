@@ -261,6 +261,10 @@ std::atomic<uint64_t>& process_counter() {
   return World::current().scheduler.process().counter;
 }
 
+std::atomic<uint64_t>& process_mark(uint64_t /*key*/) {
+  return World::current().scheduler.process().mark;
+}
+
 std::shared_ptr<void> process_object(std::pair<const void*, uint64_t> key,
                                      const std::shared_ptr<void>& successor) {
   std::weak_ptr<void>& object = World::current().scheduler.process().objects[key];
