@@ -4,6 +4,7 @@
 
 #include "archive/goal.h"
 #include "archive/histories.h"
+#include "archive/periods.h"
 #include "archive/pipeline.h"
 #include "ops/meter.h"
 
@@ -267,27 +268,57 @@ class Pruner {
 
 using Names = std::set<std::string>;
 
-// Reads the `suspects`, or with none everything, and returns those that are damaged.
-Names find_damaged(Catalog& catalog, const Names& suspects, const OnProgress& on_progress) {
-  const auto for_each_object = [&](const auto& visit) {
-    const auto if_wanted = [&](auto& object) {
-      if (suspects.empty() || suspects.contains(spelled(object.name))) visit(object);
-    };
-    std::ranges::for_each(catalog.bases(), if_wanted);
-    std::ranges::for_each(catalog.logs(), if_wanted);
+void for_each_object(Catalog& catalog, const auto& visit) {
+  std::ranges::for_each(catalog.bases(), visit);
+  std::ranges::for_each(catalog.logs(), visit);
+}
+
+Names names_of(Catalog& catalog, const auto& is_wanted) {
+  Names names;
+  for_each_object(catalog, [&](const auto& object) {
+    if (is_wanted(object)) names.insert(spelled(object.name));
+  });
+  return names;
+}
+
+Names all_in(Catalog& catalog) {
+  return names_of(catalog, [](const auto& /*object*/) { return true; });
+}
+
+void read_objects(Catalog& catalog, const Names& names, const OnProgress& on_progress) {
+  if (names.empty()) return;
+  const auto for_each_named = [&](const auto& visit) {
+    for_each_object(catalog, [&](auto& object) {
+      if (names.contains(spelled(object.name))) visit(object);
+    });
   };
   uint64_t bytes = 0;
-  for_each_object([&](const auto& object) { bytes += object.bytes; });
+  for_each_named([&](const auto& object) { bytes += object.bytes; });
   ops::Meter meter(catalog.store().place(), {0, on_progress});
   meter.begin("verifying", bytes);
   Checker checker(catalog, meter);
-  for_each_object([&](auto& object) { checker.check(object); });
+  for_each_named([&](auto& object) { checker.check(object); });
   checker.finish();
-  Names damaged;
-  for_each_object([&](const auto& object) {
-    if (object.is_damaged) damaged.insert(spelled(object.name));
-  });
-  return damaged;
+}
+
+// It reads every index that a report needs, and the catalog keeps them.
+bool looks_whole(Catalog& catalog) {
+  const bool has_gaps = !gaps_between(periods_in(catalog)).empty();
+  const std::vector<End> latest = latest_among(catalog, catalog.ends());
+  const auto has_base = [&](const End& end) { return !catalog.path_to(end.commit).bases.empty(); };
+  return !latest.empty() && std::ranges::all_of(latest, has_base) && !has_gaps && catalog.damage().empty();
+}
+
+// A pruning removes objects one by one, so a fault counts only if it is seen again, and all that was listed is still there.
+Catalog settle(Catalog first, const OnProgress& on_progress) {
+  std::optional<Catalog> catalog(std::move(first));
+  for (bool is_first = true; !looks_whole(*catalog); is_first = false) {
+    Catalog next(catalog->store());
+    if (!is_first && std::ranges::includes(all_in(next), all_in(*catalog))) break;
+    const Names suspects = names_of(*catalog, [](const auto& object) { return object.is_damaged; });
+    read_objects(catalog.emplace(std::move(next)), suspects, on_progress);
+  }
+  return std::move(*catalog);
 }
 
 void check_small_objects(Catalog& catalog) {
@@ -306,13 +337,16 @@ void check_small_objects(Catalog& catalog) {
 
 }  // namespace
 
-// What a pruning removed meanwhile is not in the second listing.
+Catalog survey(Store& store) {
+  return settle(Catalog(store), {});
+}
+
 Catalog verify(Store& store, const OnProgress& on_progress) {
-  std::optional<Catalog> catalog(store);
-  if (const Names suspects = find_damaged(*catalog, {}, on_progress); !suspects.empty())
-    find_damaged(catalog.emplace(store), suspects, on_progress);
-  check_small_objects(*catalog);
-  return std::move(*catalog);
+  Catalog first(store);
+  read_objects(first, all_in(first), on_progress);
+  Catalog catalog = settle(std::move(first), on_progress);
+  check_small_objects(catalog);
+  return catalog;
 }
 
 Pruned prune(Store& store, RecordTime since, bool is_dry_run) {

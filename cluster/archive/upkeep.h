@@ -6,7 +6,9 @@
 
 namespace wharf::archive {
 
-// Reads every base and log object, so that the catalog knows all the damage.
+// A listing whose damage and gaps are not the work of a pruning that is under way.
+Catalog survey(Store& store);
+// The same, after reading every base and log object, so that the catalog knows all the damage.
 Catalog verify(Store& store, const OnProgress& on_progress);
 
 struct Pruned {

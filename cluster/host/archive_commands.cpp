@@ -59,7 +59,7 @@ CLI::Option* add_age(CLI::App& app, const std::string& name, auto& age, const st
 int list_contents(const Given& given, bool verifies) {
   const std::unique_ptr<Store> store = open_store(given.store);
   check_is_archive(*store);
-  Catalog catalog = verifies ? verify(*store, cli::ProgressBar().callback()) : Catalog(*store);
+  Catalog catalog = verifies ? verify(*store, cli::ProgressBar().callback()) : survey(*store);
   cli::write_out(given.json ? contents_as_json(catalog) : contents_as_text(catalog));
   if (!catalog.damage().empty()) return cli::damaged;
   if (verifies) {

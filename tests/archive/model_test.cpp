@@ -1,4 +1,5 @@
 // Pruning and the choice of the latest commit, against a model, on random histories that fork.
+#include <mutex>
 #include <set>
 
 #include "archive/goal.h"
@@ -18,6 +19,8 @@ class MemoryStore final : public Store {
   }
   std::optional<std::string> get(const std::string& name) override {
     if (name.starts_with(BaseName::folder) && before_manifest) std::exchange(before_manifest, {})();
+    const std::lock_guard lock(mutex);
+    before_call();
     if (name.starts_with(BaseName::folder) && reads_to_fail != 0) {
       --reads_to_fail;
       ++failed_reads_;
@@ -27,8 +30,11 @@ class MemoryStore final : public Store {
   }
   void remove(const std::vector<std::string>& names) override {
     for (const std::string& name : names) objects.erase(name);
+    removed.insert(removed.end(), names.begin(), names.end());
   }
   std::vector<Listed> list(const std::string& folder) override {
+    const std::lock_guard lock(mutex);
+    before_call();
     std::vector<Listed> found;
     for (const auto& [name, bytes] : objects) {
       if (name.starts_with(folder + "/")) found.push_back({name, bytes.size()});
@@ -37,6 +43,9 @@ class MemoryStore final : public Store {
   }
 
   std::map<std::string, std::string> objects;
+  std::mutex mutex;
+  std::function<void()> before_call = [] {};  // that reads or lists
+  std::vector<std::string> removed;
   std::function<void()> before_manifest;
   int reads_to_fail = 0;  // of manifests
 };
@@ -195,6 +204,35 @@ TEST(ForkedHistories, ShowNoDamageToAVerificationBesideAPruning) {
     Model model(seed);
     model.store.before_manifest = [&] { prune(model.store, model.clock, false); };
     ASSERT_THAT(verify(model.store, {}).damage(), testing::IsEmpty()) << seed;
+  }
+}
+
+// The pruning begins at each of the reader's calls in turn, and removes one object with every call.
+TEST(Listing, ShowsNoDamageOrGapBesideASlowPruning) {
+  Model model(0);
+  MemoryStore& store = model.store;
+  store.objects.clear();
+  Moment last = model.in_use[0];
+  model.take_base(last);
+  for (int objects = 0; objects < 30; ++objects) model.write(last);
+  const auto whole = store.objects;
+  prune(store, model.clock - 30, false);
+  const std::vector<std::string> doomed = store.removed;
+  ASSERT_GT(doomed.size(), 20U);
+
+  for (size_t start = 0; start < 2 * whole.size(); ++start) {
+    for (const bool verifies : {false, true}) {
+      store.objects = whole;
+      size_t calls = 0;
+      store.before_call = [&] {
+        if (const size_t call = calls++; call >= start && call - start < doomed.size())
+          store.objects.erase(doomed[call - start]);
+      };
+      Catalog catalog = verifies ? verify(store, {}) : survey(store);
+      const std::string text = contents_as_text(catalog);
+      ASSERT_THAT(catalog.damage(), testing::IsEmpty()) << start << text;
+      ASSERT_EQ(periods_in(catalog).size(), 1U) << start << text;
+    }
   }
 }
 
