@@ -18,7 +18,8 @@ extern "C" int __clone(int (*run)(void*), void* stack, int flags, void* argument
 namespace wharf::lmdb {
 namespace {
 
-constexpr size_t uncached_bytes = 40'000;  // so that it takes the allocator's lock
+constexpr size_t uncached_bytes = 40'000;            // so that it takes the allocator's lock
+constexpr ptrdiff_t closing_stack_bytes = 32 << 10;  // a small close takes about a quarter
 // Those of pthread_create, since a filter may allow no others.
 constexpr int thread_flags = CLONE_VM | CLONE_FS | CLONE_FILES | CLONE_SIGHAND | CLONE_THREAD |
                              CLONE_SYSVSEM | CLONE_SETTLS | CLONE_PARENT_SETTID | CLONE_CHILD_CLEARTID;
@@ -57,6 +58,17 @@ __attribute__((no_sanitize("thread"))) bool allocates_in_time() {
 }
 
 }  // namespace
+
+// Only a handler asks for its stack, since a filter may not allow that call.
+bool is_short_of_stack() {
+  sigset_t blocked{};
+  pthread_sigmask(SIG_SETMASK, nullptr, &blocked);
+  stack_t stack{};
+  return may_be_in_handler(blocked) && sigaltstack(nullptr, &stack) == 0 &&
+         (stack.ss_flags & SS_ONSTACK) != 0 &&
+         static_cast<char*>(__builtin_frame_address(0)) - static_cast<char*>(stack.ss_sp) <
+             closing_stack_bytes;
+}
 
 bool can_allocate() {
   sigset_t all{}, before{};

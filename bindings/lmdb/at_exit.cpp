@@ -61,6 +61,9 @@ bool try_stop_other_threads() {
 void close_environments(int /*status*/, void* /*argument*/) {
   pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, nullptr);
   if (getpid() != owning_process || open_environments == 0 || !may_close()) return;
+  if (is_short_of_stack())
+    return warn(
+        "wharf: exit was called on a small signal stack, so commits stay in the log until the next open\n");
   if (!can_allocate()) {
     return warn(
         "wharf: exit may have been called inside malloc, so commits stay in the log until the next open\n");

@@ -156,6 +156,24 @@ TEST_F(DropInExit, FromASignalHandlerLeavesEveryRowInTheDataFile) {
 #endif
 
 #if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)  // which wrap fork
+// This stack has room for the test program's own exit handlers.
+TEST_F(DropInExit, OnASmallSignalStackLeavesTheLogToTheNextOpener) {
+  run_program([&] {
+    keep_standard_error();
+    static std::array<char, 32 << 10> memory;
+    const stack_t stack{.ss_sp = memory.data(), .ss_size = memory.size()};
+    ASSERT_EQ(sigaltstack(&stack, nullptr), 0);
+    struct sigaction action {};
+    action.sa_handler = [](int /*signal*/) { std::exit(0); };
+    action.sa_flags = SA_ONSTACK;
+    sigaction(SIGTERM, &action, nullptr);
+    raise(SIGTERM);
+  });
+  EXPECT_THAT(standard_error(), testing::HasSubstr("small signal stack"));
+  EXPECT_TRUE(has_log());
+  EXPECT_EQ(stored("key"), "value");
+}
+
 TEST_F(DropInExit, BesideAForkEndsTheProgramAndClosesTheFiles) {
   EXPECT_EQ(std::system(("EXITS_BESIDE_FORK=1 " LMDB_ALONE " '" + folder.path() + "' 0").c_str()), 0);
   EXPECT_FALSE(has_log());
