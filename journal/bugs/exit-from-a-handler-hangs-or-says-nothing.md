@@ -12,4 +12,4 @@ Each test fails on 0.7.2, and the tester's scripts pass.
 
 **Cost.** A handler that closes from inside a call now always leaves the log to the next opener. Before, it closed under that call's feet, which often worked.
 
-**Left,** by reading. A handler's other calls, such as `mdb_txn_abort`, can still wait for the interrupted one. The drop-in makes those calls itself from inside others, so their depth does not tell. POSIX allows none of them in a handler.
+**Left.** A handler's other calls, such as `mdb_txn_abort`, can still wait for the interrupted one, as `drop-in/abort-in-an-exit-handler-hangs` shows. The drop-in makes those calls itself from inside others, so their depth does not tell. POSIX allows none of them in a handler.
