@@ -475,7 +475,7 @@ TEST_F(Nodes, ASalvageSaysIfItHasKeptCommitsThatWereNotConfirmed) {
 
 TEST_F(Nodes, ASalvageOfAHostInUseSaysIfItCouldNotLearnTheLatestCommit) {
   start_quorum();
-  a().db.update_deferred(
+  std::ignore = a().db.update_deferred(
       [](Transaction& writes) {  // an index of records, which must not be marked as doubtful
         writes.put(writes.create_table(records::catalogue_name), "ships", "");
         writes.create_table(records::rows_table_name("ships"));
