@@ -94,6 +94,7 @@ std::string carry_out(const Target& target, const char* request,
          "stop the relay, and try again");
   glance_at_member(target.database);
   if (!home.try_lock()) fail(Errc::busy, path, "its relay is starting or stopping; try again");
+  note_lost_standbys(home);
   RealEngine engine(home.database(), home.directory());
   return work(home, engine);
 }

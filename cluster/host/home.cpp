@@ -17,6 +17,9 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view standby_prefix = "standby-";
+constexpr const char* forgotten_file_name = "forgot-standbys";
+constexpr const char* followed_file_name =
+    "followed";  // names the host that is listed only for having led this one
 
 std::string standby_file(const Name& name) {
   check_name(name);
@@ -52,6 +55,7 @@ bool Home::try_lock() {
   // One of root's would keep out the relay that the database's owner starts later.
   if (geteuid() == 0 && stat(database_.c_str(), &status) == 0) check_is_own(database_, status);
   if (mkdir(directory_.c_str(), directory_mode) == 0) {
+    is_new_ = true;
     platform::sync_directory_of(directory_.string());
   } else if (errno != EEXIST) {
     refuse_with_errno("make " + directory_.string());
@@ -130,25 +134,45 @@ std::map<Name, std::string> Home::standbys() const {
   return found;
 }
 
-void Home::add_standby(const Name& name, const std::string& address) const {
-  hold_sessions(true);
+void Home::remember(const Name& name, const std::string& address) const {
+  replace(standbys_file_name, "");
   replace(standby_file(name), address);
+}
+
+void Home::add_standby(const Name& name, const std::string& address) const {
+  remember(name, address);
+  if (read(followed_file_name) == name) remove(followed_file_name);
+}
+
+// An earlier primary may have been removed since, of which a standby is not told.
+void Home::note_primary(const Name& name, const std::string& address) const {
+  const std::optional<Name> earlier = read(followed_file_name);
+  const bool was_known = has(standby_file(name));
+  remember(name, address);
+  if (earlier == name) return;
+  if (earlier) remove_standby(*earlier);
+  if (!was_known) replace(followed_file_name, name);
 }
 
 bool Home::remove_standby(const Name& name) const {
   const bool was_known = remove(standby_file(name));
-  if (was_known && standbys().empty()) hold_sessions(false);
+  if (read(followed_file_name) == name) remove(followed_file_name);
+  end_hold_if_alone();
   return was_known;
 }
 
-// A rename needs no room on the disk.
-void Home::hold_sessions(bool holds) const {
-  const char* from = holds ? no_standbys_file_name : standbys_file_name;
-  const char* to = holds ? standbys_file_name : no_standbys_file_name;
-  if (!has(from)) return replace(to, "");
-  const std::string path = directory_ / to;
-  platform::rename_file((directory_ / from).string(), path);
-  platform::sync_directory_of(path);
+bool Home::has_forgotten() const {
+  return has(forgotten_file_name);
+}
+
+void Home::set_forgotten(bool has_forgotten) const {
+  if (has_forgotten) return replace(forgotten_file_name, "");
+  remove(forgotten_file_name);
+  end_hold_if_alone();
+}
+
+void Home::end_hold_if_alone() const {
+  if (standbys().empty() && !has_forgotten()) remove(standbys_file_name);
 }
 
 }  // namespace wharf::cluster

@@ -50,7 +50,7 @@ void Observer::look(Time now) {
   // The operator may promote this host, and later that one again.
   const Name followed = status.role == Role::standby && relay_.record() == nullptr ? status.primary : "";
   if (std::exchange(noted_primary_, followed) != followed && !followed.empty())
-    home_.add_standby(followed, printable(relay_.address_of(followed)));
+    home_.note_primary(followed, printable(relay_.address_of(followed)));
   std::erase_if(noted_, [&](const auto& each) { return !status.standbys.contains(each.first); });
   for (const auto& [name, standby] : status.standbys) {
     if (!standby.has_parted) synced_[name] = standby.synced;

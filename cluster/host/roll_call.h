@@ -11,7 +11,9 @@
 namespace wharf::cluster {
 
 void forget_standbys(const Home& home);  // for a new cluster
-// For a relay, before it opens the database. Earlier releases remembered standbys, and may have left the wrong note.
+// For whoever has locked the home, before it claims the name. A primary that has lost its notes must ask every host.
+void note_lost_standbys(const Home& home);
+// For a relay, before it opens the database. Earlier releases remembered standbys, but left no note that holds a session.
 void require_roll_call(const Home& home);
 // No session is held between these two calls: from a promotion with no relay, until a relay has the database open.
 void waive_roll_call(const Home& home);
@@ -26,8 +28,6 @@ class RollCall {
   std::string problem() const;  // for the status
 
  private:
-  void finish();
-
   const Home& home_;
   RealEngine& engine_;
   RelayOptions options_;

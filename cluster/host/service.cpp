@@ -55,6 +55,7 @@ Home locked_home(const ServiceOptions& options) {
   const Time deadline = steady_now() + command_patience;
   for (bool is_first = true;; is_first = false) {
     if (std::optional<Home> home = try_lock_home(options)) {
+      note_lost_standbys(*home);
       require_roll_call(*home);
       return std::move(*home);
     }

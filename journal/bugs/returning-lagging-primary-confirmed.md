@@ -29,25 +29,31 @@ A tester, which is a model, found these. Each test failed without its cure.
 
 `Founding.APrimaryThatWaitsSends*` expected such a read, in a new session with one standby unheard. It now keeps its handle open.
 
-## The note turned round
+## More ways past the hold
 
-Testers, which are models, showed four more ways past the hold: two failovers in a row, an upgrade, a sticky folder and a lost relay's directory.
+Testers, which are models, showed four more: two failovers in a row, an upgrade, a sticky folder and a lost relay's directory.
 
 **Cause.** The hold needed a note, so whatever lost or hid that note lifted it. And only a primary remembered its peers.
 
-**Fix.** Wherever a relay or command has left a trace, a session is held unless a trusted note says that there are no standbys. A standby remembers its primary. A host that remembers nobody, and has no such note, asks all of its `--join`.
+**Fix.** The note counts whoever owns its directory. An outer mark with no note `host` shows a lost directory, which holds too, and the next relay asks all of its `--join`, in a live session as well. A standby remembers its last primary.
 
-**Tests.** `ReturningPrimary.WaitsForThePrimaryThatItReplaced`, `AsksEveryHostThatItMayJoin*`, `WaitsForStandbysThatAnEarlier*` and `HoldsOtherUsers*`.
+**Tests.** `ReturningPrimary.WaitsForThePrimaryThatItReplaced`, `AsksEveryHostThatItMayJoin*`, `HoldsOtherUsers*`, `IsNotHeldIfAnEarlier*` and `DoesNotWaitForAPrimaryBeforeTheLast`.
 
-**Cost.** After a failover, the old primary must return or be removed, or the new one waits at its next restart. In a sticky folder with a third user's relay, other users wait for that relay even with no standbys.
+**Cost.** After a failover, the old primary must return or be removed, or the new one waits at its next restart. A directory that a user cannot enter looks lost, and holds that user until a relay resets its mode.
 
-**Tried and undone.** To hold every lagging primary that lacks the note, with no trace at all. Stored files of earlier releases then gave `busy`, though a crashed database is promised to need only its log.
+**Tried and undone.** A tester, which is a model, found the faults of the last two.
+
+| attempt | what went wrong |
+|---|---|
+| Hold every lagging primary that lacks a note, with no trace of a relay | Stored files of earlier releases gave `busy`, though a crashed database is promised to need only its log |
+| Hold wherever a relay's directory lacks a note `has-no-standbys` | No earlier release wrote it. One read stopped the running writers of a lone primary, and the survivor of a failover was held at every start |
+| A standby remembers every primary | It is not told of a removal, so a retired host held a later primary |
 
 These stay, with scripts in `tests/known_issues/standbys`:
 
 | script | why |
 |---|---|
 | `moved-primary-is-not-held` | See above. A relay with no `--join` has nobody to ask either |
-| `primary-is-not-held-before-its-next-relay` | A promotion with no relay is the only way to run without one. The host then sees what a cut-off primary sees |
+| `primary-is-not-held-before-its-next-relay` | A promotion with no relay is the only way to run without one. The host then sees what a cut-off primary sees. And only the relay's user can tell a directory of 0.7.1 with standbys from one of 0.7.2 with none |
 | `promoted-host-is-not-held-for-a-stranger` | To wait for all of `--join` at each restart would make `remove` useless |
 | `onlooker-of-a-replaced-primary-gives-old-rows` | An onlooker cannot see whether the roll call is over. To refuse always would shut it out of sound primaries |

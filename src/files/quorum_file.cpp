@@ -88,15 +88,15 @@ void remove_marks(const Path& main, const File* file, const char* kind) {
 }
 
 bool has_relays_note(const Path& main, const char* name) {
-  const Path directory = relay_directory_of(main);
-  if (!platform::size_of(concat(directory, "/", name))) return false;
-  const std::optional<uint32_t> owner = platform::owner_at(directory);
-  return !platform::may_be_a_strangers(directory) || owner == 0U || owner == platform::owner_at(main) ||
-         owner == platform::owner_at(main.with_name("."));
+  return platform::size_of(concat(relay_directory_of(main), "/", name)).has_value();
 }
 
 bool is_claimed_by_relay(const Path& main) {
-  return has_relays_note(main, host_file_name);
+  if (!has_relays_note(main, host_file_name)) return false;
+  const Path directory = relay_directory_of(main);
+  const std::optional<uint32_t> owner = platform::owner_at(directory);
+  return !platform::may_be_a_strangers(directory) || owner == 0U || owner == platform::owner_at(main) ||
+         owner == platform::owner_at(main.with_name("."));
 }
 
 bool has_hosts_mark(const Path& main, const File* file) {
@@ -160,9 +160,13 @@ Path relay_directory_of(const Path& main) {
   return main.with_name(concat(".", main.name(), "-relay"));
 }
 
+bool has_lost_relays_notes(const Path& main, const File& file) {
+  return !has_relays_note(main, host_file_name) && has_hosts_mark(main, &file);
+}
+
+// Whoever owns the directory, since a relay may be a third user's.
 bool may_have_standbys(const Path& main, const File& file) {
-  if (has_relays_note(main, no_standbys_file_name)) return has_relays_note(main, standbys_file_name);
-  return platform::owner_at(relay_directory_of(main)) || has_hosts_mark(main, &file);
+  return has_relays_note(main, standbys_file_name) || has_lost_relays_notes(main, file);
 }
 
 void check_may_create(const Path& main) {

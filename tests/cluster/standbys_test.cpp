@@ -379,21 +379,58 @@ TEST_F(ReturningPrimary, APromotionWithNoRelaySparesOnlyTheNextRelayItsWait) {
 
 TEST_F(ReturningPrimary, WaitsForStandbysThatAnEarlierReleaseNoted) {
   ASSERT_TRUE(fs::remove(fs::path(a_.home()) / "has-standbys"));
-  expect_held();
   a_.start();
   a_.await_log("listens on", 2);
   expect_held();
 }
 
-TEST_F(ReturningPrimary, HoldsOtherUsersInAStickyFolderWhateverAStrangerNotes) {
+TEST_F(ReturningPrimary, HoldsOtherUsersInAStickyFolderUntilItsStandbysAreRemoved) {
   constexpr uid_t other = 61001;
   if (chown(fs::path(a_.home()).c_str(), other, -1) != 0) GTEST_SKIP() << "this needs root";
   fs::permissions(fs::path(a_.path()).parent_path(), fs::perms::sticky_bit, fs::perm_options::add);
   expect_held();
-  fs::rename(fs::path(a_.home()) / "has-standbys", fs::path(a_.home()) / "has-no-standbys");
-  expect_held();
-  ASSERT_EQ(chown(a_.path().c_str(), other, -1), 0);
+  for (const char* note : {"standby-b", "standby-c", "has-standbys"})
+    ASSERT_TRUE(fs::remove(fs::path(a_.home()) / note));
   EXPECT_EQ(a_.open().role().role, wharf::Role::primary);
+}
+
+TEST_F(ReturningPrimary, IsNotHeldIfAnEarlierReleaseNotedNoStandby) {
+  for (const char* note : {"standby-b", "standby-c", "has-standbys"})
+    ASSERT_TRUE(fs::remove(fs::path(a_.home()) / note));
+  EXPECT_EQ(a_.open().role().role, wharf::Role::primary);
+  a_.start();
+  a_.await_log("listens on", 2);
+  EXPECT_EQ(a_.open().role().role, wharf::Role::primary);
+  a_.stop();
+  EXPECT_EQ(a_.open().role().role, wharf::Role::primary);
+}
+
+TEST_F(ReturningPrimary, DoesNotWaitForAPrimaryBeforeTheLast) {
+  b_.expect_command({"promote", "--accept-loss"}, 0, "is the primary now");
+  b_.expect_command({"remove", "a"}, 0, "forgotten");
+  for (Site* host : {&b_, &c_}) host->start();
+  c_.await_status(0, "following");
+  for (Site* host : {&b_, &c_}) host->kill();
+  c_.expect_command({"promote", "--accept-loss"}, 0, "is the primary now");
+  c_.start();
+  c_.await_log("listens on", 3);
+  c_.stop();
+  c_.start();
+  c_.await_status(1, "until these follow it: b.");
+}
+
+TEST_F(ReturningPrimary, AsksEveryHostThatItMayJoinIfItLostItsNotesInASession) {
+  primary_ = a_.open();
+  a_.expect_command({"promote", "--accept-loss"}, 0, "is the primary already");
+  fs::remove_all(a_.home());
+  for (Site* host : {&a_, &b_}) host->start();
+  a_.await_status(0, "b at");
+  EXPECT_EQ(a_.open().role().role, wharf::Role::primary);
+  a_.kill();
+  primary_.close();
+  a_.start();
+  a_.await_status(1, "until these follow it: " + c_.address() + ".");
+  expect_held();
 }
 
 TEST_F(ReturningPrimary, WaitsForThePrimaryThatItReplaced) {

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# A primary is promoted with no relay, which lets it go on without one. Then it is replaced.
+# A primary is promoted with no relay, which leaves it with no note of its standbys, as an upgrade does. Then it is replaced.
 # Right: it confirms nothing. CONTROL=1 runs its relay in between.
 source "$(dirname "$0")/../lib.sh"
 source "$support/hosts.bash"
