@@ -321,17 +321,14 @@ Catalog settle(Catalog first, const OnProgress& on_progress) {
   return std::move(*catalog);
 }
 
+template <class Name>
 void check_small_objects(Catalog& catalog) {
   Store& store = catalog.store();
-  for (const char* folder : {OwnHeadName::folder, DatabaseName::folder, LineageName::folder}) {
-    for (const Listed& listed : store.list(folder)) {
-      const std::string& name = listed.name;
-      if (name != head_name && !parse<OwnHeadName>(name) && !parse<DatabaseName>(name) &&
-          !parse<LineageName>(name))
-        continue;
-      const std::optional<Error> error = caught([&] { get_object(store, name); }, Errc::corrupt);
-      if (bool is_damaged = false; error && store.get(name)) catalog.note_damage(is_damaged, *error);
-    }
+  for (const Listed& listed : store.list(Name::folder)) {
+    const std::string& name = listed.name;
+    if (name != head_name && !parse<Name>(name)) continue;
+    const std::optional<Error> error = caught([&] { get_object(store, name); }, Errc::corrupt);
+    if (bool is_damaged = false; error && store.get(name)) catalog.note_damage(is_damaged, *error);
   }
 }
 
@@ -345,7 +342,12 @@ Catalog verify(Store& store, const OnProgress& on_progress) {
   Catalog first(store);
   read_objects(first, all_in(first), on_progress);
   Catalog catalog = settle(std::move(first), on_progress);
-  check_small_objects(catalog);
+  check_small_objects<OwnHeadName>(catalog);
+  check_small_objects<DatabaseName>(catalog);
+  check_small_objects<LineageName>(catalog);
+  check_small_objects<ReignName>(catalog);
+  check_small_objects<YieldName>(catalog);
+  check_small_objects<ClockName>(catalog);
   return catalog;
 }
 

@@ -11,3 +11,5 @@
 **Test.** `Archive.VerifyReadsTheHeadAndTheDatabasesName`, `TakesNoZoneAfterASlashForUtc`, `RefusesAnIdleTimeThatCameTwice` and `ForkedHistories.ShowNoDamageToAVerificationBesideAPruning`. The last two were written after the fix, whose absence the tester's scripts showed. The bad sector was checked only with its script.
 
 **Cost.** None in ordinary work.
+
+**Again in 0.7.3.** A checker (a model) saw that `verify` skipped the new notes under `clock/`, and those under `reign/` and `yield/`. It reads them now, and `Archive.VerifyReadsTheNotesOfClocks` fails without that.

@@ -176,6 +176,14 @@ TEST_F(Archive, VerifyReadsTheHeadAndTheDatabasesName) {
   expect_command({"archive", "verify", place_}, 0);
 }
 
+TEST_F(Archive, VerifyReadsTheNotesOfClocks) {
+  write();
+  take_base();
+  const std::string file = files_in("clock").at(0);
+  spoil(file);
+  expect_command({"archive", "verify", place_}, 3, file);
+}
+
 TEST_F(Archive, TakesNoZoneAfterASlashForUtc) {
   write();
   take_base();
