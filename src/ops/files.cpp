@@ -4,7 +4,6 @@
 #include "base/scope_exit.h"
 #include "files/pending_file.h"
 #include "files/side_names.h"
-#include "files/sqlite_neighbours.h"
 #include "ops/loose_blocks.h"
 #include "platform/output.h"
 
@@ -69,7 +68,6 @@ ExportFile::ExportFile(const std::filesystem::path& path, Database& source)
 
 ExportFile::ExportFile(const std::filesystem::path& path, const std::filesystem::path& source)
     : state_(new State{platform::resolve_output(path), open_existing(platform::resolve_source(source))}) {
-  if (!platform::size_of(state_->path)) try_make_up_for_set_aside(state_->path);
   state_->pending.emplace(state_->path, &state_->source.value());
 }
 

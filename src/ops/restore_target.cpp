@@ -9,8 +9,11 @@
 #include "files/log_file.h"
 #include "files/side_files.h"
 #include "files/side_names.h"
+<<<<<<< HEAD
 #include "files/sqlite_neighbours.h"
 #include "history/session_start.h"
+=======
+>>>>>>> parent of e893f335 (Give restores and imports the rights of an empty file that was set aside)
 #include "legacy/leftovers.h"
 #include "shared/deadline.h"
 #include "shared/dying.h"
@@ -110,7 +113,6 @@ RestoreTarget::RestoreTarget(const std::filesystem::path& target, const RestoreO
       keep_rights_(options.keep_rights),
       meter_(path_, {0, options.on_progress}),
       old_(File::open(path_, Access::write)) {
-  if (!old_ && try_make_up_for_set_aside(path_)) old_ = File::open(path_, Access::write);
   if (!old_) return;
   placed_ = platform::how_placed(target, *old_);
   lock_out_others(*old_);  // to fail early

@@ -90,10 +90,6 @@ converting() {
   head -c 20000 4096.old >cut.old
   touch stale-wal
   "$wharf" put keys.db table key value
-  install -m 600 /dev/null near.db-journal && chmod 644 512.old
-  "$wharf" put near.db t k v # which sets that file aside
-  (umask 022 && "$wharf" import near.db-journal 512.old)
-  same "$(stat -c %a near.db-journal)" 600
   refused 2 'holds a SQL database already' "$wharf" import 512.db 4096.old
   refused 6 'is not a SQLite file' "$wharf" import none.db text
   refused 6 'is not a SQLite file' "$wharf" import 512.old 512.db

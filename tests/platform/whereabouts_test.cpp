@@ -98,21 +98,6 @@ TEST(Whereabouts, ADatabaseGetsTheRightsOfItsEmptyFileThatWasSetAside) {
   }
 }
 
-TEST(Whereabouts, ARestoreGetsTheRightsOfItsEmptyFileThatWasSetAside) {
-  const TempDir dir;
-  const std::string path = dir.file("db-journal");
-  write_file(path, "");
-  fs::permissions(path, fs::perms(0600));
-  Database neighbour = Database::open(dir.file("db"));
-  backup(neighbour, dir.file("backup"));
-  fs::permissions(dir.file("backup"), fs::perms(0644));
-  EXPECT_TRUE(Child([&] {
-                umask(022);
-                restore({dir.file("backup")}, path);
-              }).succeeds());
-  EXPECT_EQ(fs::status(path).permissions(), fs::perms(0600));
-}
-
 TEST(Whereabouts, ALateOpenerDoesNotSetAsideADatabaseThatHasSinceGotTheName) {
   for (const std::string_view pause : {"open.finds_sqlite_log", "open.moves_sqlite_log"}) {
     const TempDir dir;
