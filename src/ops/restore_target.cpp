@@ -9,11 +9,7 @@
 #include "files/log_file.h"
 #include "files/side_files.h"
 #include "files/side_names.h"
-<<<<<<< HEAD
-#include "files/sqlite_neighbours.h"
 #include "history/session_start.h"
-=======
->>>>>>> parent of e893f335 (Give restores and imports the rights of an empty file that was set aside)
 #include "legacy/leftovers.h"
 #include "shared/deadline.h"
 #include "shared/dying.h"
