@@ -12,4 +12,6 @@ A tester, which is a model, once saw inserts give `not_primary` in place of `no_
 
 **Cost.** On disks under 100 MB a database stops growing sooner: at about 5 MB of rows on 48 MB, and 12 MB on 64.
 
+**Still open.** Another tester, also a model, got 2.7 MB onto 48 MB, and nothing once overwrites had grown the log to 37 MB: `standbys/small-quorum-takes-no-row-after-overwrites`. The count includes kept log that a voter could give up. To leave that out was not tried, since too low a count stops the whole quorum.
+
 **Not a bug.** A primary whose own disk fills hands over to a voter that has room, and its writers then rightly get `not_primary`.
