@@ -225,6 +225,19 @@ TEST_F(NotedByAnArchiver, AClockThatWasBehindHoldsUpPruningButForThatToNothing) 
   EXPECT_EQ(files_in("base").size(), 1U);
 }
 
+// Another host's leap is dated ahead, so that it stays recent. The lapsed hold gives the pruning something to report.
+TEST_F(NotedByAnArchiver, ALeapAheadHoldsUpTheArchiversOwnPruning) {
+  ClockName other{.boot = 7, .uptime = hour, .time = reading_.time - day, .commit = 1};
+  put_object(*store_, spelled(other), {});
+  ++other.uptime;
+  other.time = reading_.time + hour;
+  put_object(*store_, spelled(other), {});
+  put_object(*store_, spelled(HoldName{.time = reading_.time - day}), {});
+  const Relay relay(path_, place_, {"--archive-keep", "1ms"});
+  await("pruning", [&] { return relay.log().find("pruned") != std::string::npos; });
+  expect_restores(first_.value().point, first_.value());
+}
+
 TEST_F(NotedByAnArchiver, AStepBackRefusesATimeThatHasNoCommitOfItsOwn) {
   const State& first = first_.value();
   expect_restores(first);
