@@ -63,7 +63,7 @@ These come from reading, unless a row says more. The judges of T2 to T4 are not 
 | T22 | Guards whose removal the simulator does not catch | Nothing was loosened. [Ordinary tests catch their removal](#guards-that-were-taken-out) |
 | T24 | Tests that format 3 removed | Weaker, with a cause; only their names were compared. Most concern `-shm` or the guesses at copies, which are gone, or have a successor. That a dying handle holds up a newcomer is a real loss, which the successor states |
 | T25 | Bounds that were widened | The log's bounds doubled with its copies, which is as strict. The longer timeout still requires `busy`. The sizes after `compact` are weaker, with a cause: they subtract the engine's own figure for the spare. `UnusualHost.AClosedDatabaseOfOneRow…` bounds that for a small file |
-| T36 | The released engine was not the one that was searched | **Open, and no test can close it.** Each release changes the engine after its widest search. The code of 0.7.2 was searched after its release, which found [a spare that is taken](bugs/spare-is-taken-while-it-is-lent.md). After 0.7.3's change to recovery, 86,324 fresh seeds of six focuses and scenarios on the log passed at commit 9badbe93. That is far from a million. A fixer of 0.7.3 wrote this verdict |
+| T36 | The released engine was not the one that was searched | **Open, and no test can close it.** Each release changes the engine after its widest search. The code of 0.7.2 was searched after its release, which found [a spare that is taken](bugs/spare-is-taken-while-it-is-lent.md). After 0.7.3's change to recovery, 86,324 fresh seeds of six focuses and scenarios on the log passed at commit 9badbe93. That is far from a million. A model that worked on 0.7.3 wrote this verdict |
 
 ## Guards that were taken out
 

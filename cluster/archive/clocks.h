@@ -29,7 +29,7 @@ class ClockNotes {
 // A time such that all that is dated before it is really `age` old, though this clock or a writer's was seen to leap forward.
 RecordTime time_surely_ago(Store& store, std::chrono::milliseconds age, const ClockName& now = read_clock());
 
-// Whether a step of a writer's clock leaves it open that `commit`, which the dates make the last before `time`, was that.
+// By the dates, `commit` is the last before `time`. True if a step of a writer's clock puts that in doubt.
 bool is_in_doubt(Store& store, RecordTime time, CommitNumber commit, RecordTime commits_time);
 
 }  // namespace wharf::archive

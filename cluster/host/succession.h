@@ -13,7 +13,7 @@ std::string demote_host(const Home& home, RealEngine& engine);
 
 // Notes an epoch that this host has followed or led.
 void note_epoch(const Home& home, uint64_t epoch);
-// Whether a host that greets so may be a later primary than this one, or follow such.
+// Whether the host that sent this greeting may be a later primary than this one, or may follow one.
 bool may_show_successor(const Home& home, uint64_t own_epoch, const Greeting& theirs);
 
 // This host stepped down after that commit, for the primary of a later epoch. Its archiver passes that on.

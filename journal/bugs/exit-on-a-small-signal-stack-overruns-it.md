@@ -1,6 +1,6 @@
 # The drop-in's close at exit overran a small signal stack
 
-A tester, which is a model, gave the lead.
+A tester, which is a model, suspected it.
 
 **Seen.** A handler on an alternate stack of 8 KiB called `exit`. That corrupted the heap, or crashed if the stack had a guard page. LMDB exits, and 12 KiB sufficed for a database of one row.
 

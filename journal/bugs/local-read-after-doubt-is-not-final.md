@@ -15,3 +15,6 @@ A commit that was undone may come back from another host, so that takes a round 
 Databases share 1,021 words by their ids. Two that meet in one can only cause a needless round.
 
 **What failed.** One word for all databases made a doubt in one stop reads of another.
+
+**Still open,** and new with this fix. Another tester, also a model, showed that the round for an undone commit outlasts the doubt. Each handle keeps its own count of settled doubts, so a new one gives `busy` on a host that is cut off, though the process learnt the outcome long before.
+To clear the process's word after the round would cure it, if the word named its database. That was not tried. The script is `standbys/local-reads-are-busy-after-an-undone-doubt`.

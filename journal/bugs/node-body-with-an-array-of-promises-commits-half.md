@@ -1,6 +1,6 @@
 # A Node body that starts async functions commits their first halves
 
-A tester, which is a model, gave the lead. It is open, and `everyday/node-body-with-promises-commits-half` shows it.
+A tester, which is a model, suspected it. It is open, and `everyday/node-body-with-promises-commits-half` shows it.
 
 **Seen.** `db.update((txn) => items.map(async ...))` commits each item's writes up to its first `await`, and is fulfilled. The later writes throw.
 

@@ -1,6 +1,6 @@
 # Node's `process.exit()` waits for a worker's unconfirmed commit
 
-A tester, which is a model, gave the lead. It is open, and `standbys/node-exit-waits-for-a-workers-commit` shows it.
+A tester, which is a model, suspected it. It is open, and `standbys/node-exit-waits-for-a-workers-commit` shows it.
 
 **Cause.** Node ends its workers before it exits. A worker's cleanup hook closes its handles, and a close waits for deferred commits until the timeout.
 

@@ -17,9 +17,9 @@ platform::Path quorum_file_path(const platform::Path& main);
 // The relay of any cluster keeps this file in its directory, even before it knows which database it is to copy.
 inline constexpr const char* host_file_name = "host";
 platform::Path relay_directory_of(const platform::Path& main);
-// An outer mark shows that it was there once.
+// True if that note is missing, and an outer mark shows that it was there once.
 bool has_lost_relays_notes(const platform::Path& main, const platform::File& file);
-// And it keeps this one while it remembers other lagging hosts, any of which may be promoted.
+// A relay keeps this note while it remembers other lagging hosts, any of which may be promoted.
 inline constexpr const char* standbys_file_name = "has-standbys";
 bool may_have_standbys(const platform::Path& main, const platform::File& file);
 

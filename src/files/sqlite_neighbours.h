@@ -23,7 +23,7 @@ class SqliteLockout {
 void set_sqlite_logs_aside(const platform::File& file, const platform::Path& name);
 
 // That also renames an empty file which someone has made, with rights of their choice, for a database of such a name. If `path` may
-// have been lost so, this makes it anew with no more rights than that file has, unless another is first, and is true.
+// have been lost so, this returns true, and makes it anew with no more rights than that file has, unless another process is first.
 bool try_make_up_for_set_aside(const platform::Path& path);
 // File::open with Access::create, after that.
 std::optional<platform::File> open_or_create_main(const platform::Path& path);
