@@ -84,7 +84,7 @@ The five of the first row need CFEngine, Knot or Baloo, which were not installed
 | `etcd-that-refuses-stops-a-live-database` | The script | That stop [is meant](changed-tests-of-0.7.md) since 0.7 |
 | `lost-commit-is-confirmed` | The script | Since 0.7.2 its second commit [is refused](bugs/daemon-hid-its-parents-lost-commits.md), which it does not catch, so its program aborts. A copy that catches that and still waits is right: 20 of 20 waits are refused |
 | `bad-block-loses-many-rows` | The load, it seems | It ran out of time, and was right on one repeat |
-| `short-timeout-is-passed-in-the-turn` | The load, it seems | 13 of 8,104 calls took 10 to 43 ms, and none of 7,124 on one repeat. It was also wrong in the lead's run on this busy machine |
+| `short-timeout-is-passed-in-the-turn` | The load, it seems | 13 of 8,104 calls took 10 to 43 ms, and none of 7,124 on one repeat. It was also wrong in a full run on a busy machine |
 | `stopped-bulk-load-of-many-tables-never-ends` | The load | It said that the machine was too busy, and was right on one repeat |
 
-`large-read-set-starves` was right. In the lead's run a bystander had waited 734 ms, where it allows 475. Here that was 258 ms, where it allows 400.
+`large-read-set-starves` was right. In a full run a bystander had waited 734 ms, where it allows 475. Here that was 258 ms, where it allows 400.
