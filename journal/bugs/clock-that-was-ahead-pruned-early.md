@@ -20,3 +20,7 @@ a weekly job on fresh machines kept all 30 bases of 30 weeks, and old bases stay
 **Left.** A clock that is ahead from the start of a boot still prunes early. Nothing on the host tells that from a time with the power off.
 
 **Script.** `archive/clock-that-is-ahead-at-a-boot-prunes-early`.
+
+**Caused by the fix, and open.** A third tester, also a model, showed it just before the release, in `archive/host-with-no-clock-never-prunes`. A host that boots in 1970 and gets its date after its archiver has started shows a leap of decades at each boot.
+If it restarts about once a period, one always counts, and nothing is pruned: 29 bases stayed where 0.7.2 leaves 6. A cure would count only the part of a leap after the latest date that the archive had before that boot.
+That was not tried, since a mistake in it would prune too early, and no tester was left to check it. The fix stays, since the old bug lost data.

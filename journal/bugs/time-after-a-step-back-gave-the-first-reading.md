@@ -25,3 +25,10 @@ If no archiver ran, or it was paused or could not reach its place, they show a s
 A cure would need the uptime in each record of the log, which is a new format. For a place that is out of reach, it would do to read the clock apart from the rounds and queue the readings. That was not tried.
 
 **Scripts.** `archive/time-that-came-twice-unseen-gives-the-first`, `archive/step-beside-a-paused-archiver-gives-the-first` and `archive/commit-dated-early-unseen-gives-later-rows`.
+
+**Found later, and open.** A third tester, also a model, showed three more cases just before the release. No cure was tried: each changes which times are refused, and no tester was left to check it.
+
+- `archive/standby-on-the-same-machine-hides-a-step`, which 0.7.2 has too. A primary and a standby on one kernel have one boot's id, so their readings interleave. `add_runs` starts a new run after each of the standby's, and sees no step.
+  The script shows a step forward. By the code, steps back are missed too, and alternating readings are never thinned. A cure would store which archiver took a reading.
+- `archive/leap-while-the-archiver-is-down-gives-later-rows`, which 0.7.2 has too. An unseen step forward is also taken to be recent, so the times that it really skipped are not in doubt. Readings before and after it are not enough.
+- `archive/old-step-refuses-a-restored-databases-times`, which this fix caused. `is_in_doubt` compares the numbers of commits of different histories. A cure would put the commit's tag in the reading, or end a run where the number falls.
