@@ -4,6 +4,9 @@
 
 **How it shows.** In that run a checkpoint gave `no_space` "even in the reserve", in a session that had ordered no commit. On a full tmpfs, an erase gives `no_space`. Nothing is lost, and both end once there is room.
 
+Seeds 9600207246 and 9600230073 show it on the code of 0.7.3. In both, openers that lack room for a side file free the main file down to the root's end and do not get it back.
+A later session fails to restore the reserve, orders commits all the same, and its checkpoint lacks a few kilobytes.
+
 **Cause.** On a full disk an opener frees the end of the main file to make room for the side files, and allocates it again afterwards. A disk that others keep full does not give it back.
 Each such open loses up to 512 KiB more, and `lend_spare_for_names` goes on down to the root's end, so the checkpoint's reserve goes too.
 

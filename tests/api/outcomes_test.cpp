@@ -25,6 +25,8 @@ struct Board {
   Ticket ticket;
 };
 
+thread_local bool next_read_expires = false;
+
 // It keeps no handle open, so a test can end a session.
 class Outcome : public testing::Test {
  protected:
@@ -32,6 +34,8 @@ class Outcome : public testing::Test {
     table_ = open().table("rows");
     instrumented::on_step([this](std::string_view step) {
       if (step == "tend.flushes") fail(Errc::busy, "the test", "it decides who flushes");
+      if (step == "read.mid_copy" && std::exchange(next_read_expires, false))
+        fail(Errc::snapshot_expired, "the test", "it ends the snapshot");
       if (step == dying_at_) raise(SIGKILL);
       if (step == stopping_at_) raise(SIGSTOP);
       for (; step == "flush.before_write" && board_->holds_flush; usleep(100)) board_->flush_is_held = true;
@@ -390,6 +394,18 @@ TEST_F(Outcome, ADeadExclusiveHolderIsNoticedBeforeItsFileLocksGo) {
   database.update(putting("after"));
   EXPECT_EQ(database.attachments().size(), 2) << "the holder's locks had gone";
   *done = true;
+}
+
+// A ticket of the session before last is looked up in pages. On a full disk any checkpoint may end that snapshot.
+TEST_F(Outcome, ATicketIsLookedUpAgainIfTheSnapshotExpires) {
+  const Ticket ticket = open().update_deferred(putting("deferred"));
+  open().update(putting("later"));
+  for (const bool waits : {false, true}) {
+    Database database = open();
+    next_read_expires = true;
+    EXPECT_NO_THROW(EXPECT_TRUE(waits ? database.wait(ticket) == ticket.position : database.poll(ticket)));
+    EXPECT_FALSE(std::exchange(next_read_expires, false));
+  }
 }
 
 }  // namespace
