@@ -4,6 +4,7 @@ namespace wharf::cluster {
 namespace {
 
 constexpr Time quiet_max = std::chrono::milliseconds(200);  // a few heartbeats
+constexpr Time retry_gap = std::chrono::seconds(1);
 
 double seconds_in(Time time) {
   return std::chrono::duration<double>(time).count();
@@ -47,17 +48,27 @@ void Observer::look(Time now) {
     if (std::exchange(heard_at_, status.heard_at) != status.heard_at)
       engine_.note_primary(relay_.address_of(status.primary), own + status.lag);
   }
-  // The operator may promote this host, and later that one again.
-  const Name followed = status.role == Role::standby && relay_.record() == nullptr ? status.primary : "";
-  if (std::exchange(noted_primary_, followed) != followed && !followed.empty())
-    home_.note_primary(followed, printable(relay_.address_of(followed)));
   std::erase_if(noted_, [&](const auto& each) { return !status.standbys.contains(each.first); });
+  std::erase_if(unwritten_, [&](const Name& name) { return !noted_.contains(name); });
   for (const auto& [name, standby] : status.standbys) {
     if (!standby.has_parted) synced_[name] = standby.synced;
     if (relay_.record() != nullptr) continue;
-    const auto [noted, is_new] = noted_.try_emplace(name, printable(relay_.address_of(name)));
-    if (is_new) home_.add_standby(name, noted->second);
+    if (noted_.try_emplace(name, printable(relay_.address_of(name))).second) unwritten_.insert(name);
   }
+  if (now < write_at_) return;
+  write_at_ = now + retry_gap;  // if that fails, as on a full disk
+  write_notes(status);
+  write_at_ = {};
+}
+
+void Observer::write_notes(const Status& status) {
+  // The operator may promote this host, and later that one again.
+  const Name followed = status.role == Role::standby && relay_.record() == nullptr ? status.primary : "";
+  if (followed != noted_primary_ && !followed.empty())
+    home_.note_primary(followed, printable(relay_.address_of(followed)));
+  noted_primary_ = followed;
+  for (auto name = unwritten_.begin(); name != unwritten_.end(); name = unwritten_.erase(name))
+    home_.add_standby(*name, noted_.at(*name));
 }
 
 // None for a commit from before this relay first looked.

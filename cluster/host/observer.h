@@ -24,6 +24,7 @@ class Observer {
   void list_weaknesses(const Condition& own, HostReport& report) const;
 
  private:
+  void write_notes(const Status& status);
   std::optional<double> age_of_commit_after(uint64_t number, Time now) const;
   void describe_primary(const Status& status, Time now, HostReport& report) const;
   void describe_standby(const Status& status, Time now, HostReport& report) const;
@@ -34,7 +35,9 @@ class Observer {
   Samples<Time> seen_at_;  // the primary's commits
   std::map<Name, uint64_t> synced_;
   std::map<Name, std::string> noted_;  // in the home, since each standby's link was made
+  Names unwritten_;                    // those of them whose notes have yet to be stored
   Name noted_primary_;
+  Time write_at_{};
   Time heard_at_{};
   std::optional<Time> complete_at_;  // when a standby last had all that it is known to have lacked
 };

@@ -98,8 +98,7 @@ std::string RollCall::problem() const {
       ". If none was promoted, run `wharf cluster promote` here to go on for now. For one that is lost for "
       "good, " +
       (unheard_.empty() ? "run `wharf cluster remove` here"
-                        : "take its address out of --join and restart this relay, or run `wharf cluster "
-                          "remove` with its name"));
+                        : "take its address out of --join, and restart this relay"));
 }
 
 }  // namespace wharf::cluster

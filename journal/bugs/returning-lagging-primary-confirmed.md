@@ -49,13 +49,15 @@ Testers, which are models, showed four more: two failovers in a row, an upgrade,
 | Hold wherever a relay's directory lacks a note `has-no-standbys` | No earlier release wrote it. One read stopped the running writers of a lone primary, and the survivor of a failover was held at every start |
 | A standby remembers every primary | It is not told of a removal, so a retired host held a later primary |
 
+A tester (a model) also found that a standby whose disk was full as it began to follow never noted its primary, and so was not held later. `Observer::look` counted a note as written before it was.
+A note that fails is now tried again each second, on a primary too. `ReturningPrimary.IsNotedLaterIfTheNotesCouldNotBeWrittenAtFirst` shows it.
+
 These stay, with scripts in `tests/known_issues/standbys`:
 
 | script | why |
 |---|---|
 | `moved-primary-is-not-held` | See above. A relay with no `--join` has nobody to ask either |
 | `primary-is-not-held-before-its-next-relay` | A promotion with no relay is the only way to run without one. The host then sees what a cut-off primary sees. And only the relay's user can tell a directory of 0.7.1 with standbys from one of 0.7.2 with none |
-| `full-standby-never-notes-its-primary` | A tester, which is a model, found it just before the release. `Observer::look` counts a primary as noted before the note is written, so a failed one is not tried again. By reading, a primary's note of a standby has the same flaw. No cure was tried |
-| `lost-directory-holds-again-and-remove-fails` | The same tester found this stop, which the fix caused. `forgot-standbys` outlives a promotion, the status shows it only while the session is held, and `remove` knows only names. No cure was tried |
+| `lost-directory-holds-again-and-remove-fails` | A tester, which is a model, found this stop, which the fix caused. `forgot-standbys` outlives a promotion, the status shows it only while the session is held, and `remove` knows only names. The status no longer advises that |
 | `promoted-host-is-not-held-for-a-stranger` | To wait for all of `--join` at each restart would make `remove` useless |
 | `onlooker-of-a-replaced-primary-gives-old-rows` | An onlooker cannot see whether the roll call is over. To refuse always would shut it out of sound primaries |

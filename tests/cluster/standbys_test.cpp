@@ -10,6 +10,7 @@
 #include "refusals.h"
 #include "replica/copy_receiver.h"
 #include "replica/copy_sender.h"
+#include "support/child.h"
 #include "support/failing_writes.h"
 #include "support/pager_of.h"
 #include "wharf/operations.h"
@@ -431,6 +432,23 @@ TEST_F(ReturningPrimary, AsksEveryHostThatItMayJoinIfItLostItsNotesInASession) {
   a_.start();
   a_.await_status(1, "until these follow it: " + c_.address() + ".");
   expect_held();
+}
+
+TEST_F(ReturningPrimary, IsNotedLaterIfTheNotesCouldNotBeWrittenAtFirst) {
+  const std::array notes{fs::path(a_.home()) / "standby-b", fs::path(b_.home()) / "standby-a"};
+  const auto partial_of = [](const fs::path& note) {
+    return note.parent_path() / ("new-" + note.filename().string());
+  };
+  for (const fs::path& note : notes) {
+    ASSERT_TRUE(fs::remove(note));
+    fs::create_directories(partial_of(note) / "in the way");
+  }
+  for (Site* host : {&a_, &b_, &c_}) host->start();
+  for (Site* host : {&a_, &b_}) host->await_log("cannot create");
+  for (const fs::path& note : notes) {
+    fs::remove_all(partial_of(note));
+    EXPECT_TRUE(wharf::test::eventually([&] { return fs::exists(note); })) << note;
+  }
 }
 
 TEST_F(ReturningPrimary, WaitsForThePrimaryThatItReplaced) {

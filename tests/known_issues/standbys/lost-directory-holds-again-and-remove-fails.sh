@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # A lagging primary is replaced, and loses its relay's directory. A retired host stays in its --join. It is promoted again, lists no
-# problem, and restarts. Right: it takes writes, at the latest after the `remove` that its status advises. CONTROL=1 keeps the directory.
+# problem, and restarts. Right: it takes writes, at the latest after a `remove` of that host. CONTROL=1 keeps the directory.
 source "$(dirname "$0")/../lib.sh"
 source "$support/hosts.bash"
 with_hosts <<'END'
