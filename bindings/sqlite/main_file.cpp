@@ -20,6 +20,7 @@ constexpr auto guess_wait_max = 2s;
 constexpr auto long_turn = 100ms;
 constexpr auto long_wait = 1s;
 constexpr auto wait_for_tentative = 500ms;  // see ExclusiveOptions::tentative
+constexpr int wait_growth = 4;
 
 }  // namespace
 
@@ -213,19 +214,23 @@ int MainFile::reserve() {
     return SQLITE_OK;
   }
   if (writer_) become_reader();
-  for (;;) {
-    const ClusterWait wait(handle_.database(), busy_handler_);
+  for (const Clock::time_point first_asked_at = Clock::now();;) {
+    ClusterWait wait(handle_.database(), busy_handler_);
     const Clock::time_point asked_at = Clock::now();
-    const int code = become_writer();
+    int code = become_writer([] { return 0ns; });
     if (code != SQLITE_BUSY || Clock::now() - asked_at < wait_for_tentative || !wait.charge()) return code;
+    // Such a try ends before its turn to pass them comes. This one has an end too, since it also waits for writers.
+    const Clock::time_point give_up_at = Clock::now() + wait_growth * (Clock::now() - first_asked_at);
+    code = become_writer([&] { return Clock::now() < give_up_at ? wait.more_time() : 0ns; });
+    if (code != SQLITE_BUSY || Clock::now() < give_up_at) return code;
   }
 }
 
 // As in WAL mode, a reader may become the writer only if there is none, and none has changed the file since.
-int MainFile::become_writer() {
+int MainFile::become_writer(const std::function<std::chrono::nanoseconds()>& more_time) {
   const StoredFile seen = file_;
   const int code = guarded(SQLITE_IOERR_LOCK, [&] {
-    if (!try_begin_writing([] { return 0ns; })) return SQLITE_BUSY;
+    if (!try_begin_writing(more_time)) return SQLITE_BUSY;
     return file_.version() == seen.version() && writer().confirm() ? SQLITE_OK : SQLITE_BUSY_SNAPSHOT;
   });
   if (code == SQLITE_OK) {

@@ -51,7 +51,7 @@ class MainFile {
   bool try_begin_writing(const std::function<std::chrono::nanoseconds()>& more_time);
   void seal_if_checked();
   int reserve();
-  int become_writer();
+  int become_writer(const std::function<std::chrono::nanoseconds()>& more_time);
   int commit();
   int commit_beside_other_files(const char* super_journal);
   void remove_super_journal();

@@ -2,8 +2,10 @@
 #include <poll.h>
 
 #include <csignal>
+#include <deque>
 #include <latch>
 #include <list>
+#include <semaphore>
 
 #include "bindings/sqlite_fixture.h"
 
@@ -65,32 +67,50 @@ TEST_F(Locks, APlainBeginWaitsItsTurnUntilItsQueryHasProvedToOnlyRead) {
   EXPECT_FALSE(waits("select n from t where id = 3"));
 }
 
+void set_busy_handler(const SqlConnection& sql, std::function<int()>& handler) {
+  const auto call = [](void* function, int) { return (*static_cast<std::function<int()>*>(function))(); };
+  sqlite3_busy_handler(sql.get(), call, &handler);
+}
+
 // Each reader joins the line, and keeps its turn until it is taken away. In order, they would need 12 s.
+// Waiters skip a line that stands still, as on a busy machine, and are then served in any order. So each reader stays
+// in its handler until the one before it has been served.
 void expect_to_pass_readers_by(const auto& connect, const auto& write) {
   constexpr int crowd = 48;
   const SqlConnection writer = connect();
   writer.run("begin; select n from t where id = 1; update t set n = 1; commit");
-  std::atomic<int> waiting = 0, served = 0;
-  std::latch done(1);
+  std::atomic<int> served = 0;
+  std::counting_semaphore<> joined(0);
+  std::deque<std::latch> may_go;
+  while (may_go.size() <= crowd) may_go.emplace_back(1);
+  std::latch started(1), done(1);
   std::list<std::jthread> readers;
-  while (readers.size() < crowd) {
-    readers.emplace_back([&] {
+  for (int place = 0; place < crowd; ++place) {
+    readers.emplace_back([&, place] {
       const SqlConnection sql = connect();
-      std::function<int()> on_busy = [&, is_counted = false]() mutable {
-        if (!std::exchange(is_counted, true)) ++waiting;
-        return done.try_wait() ? 0 : 1;
+      sql.run("select max(id) from t");  // loads the schema
+      bool has_joined = false;
+      std::function<int()> on_busy = [&] {
+        if (!std::exchange(has_joined, true)) joined.release();
+        may_go[place].wait();
+        sqlite3_vfs* const vfs = sqlite3_vfs_find("wharf");
+        return vfs->xSleep(vfs, 60'000'000), 1;  // as a busy timeout does, which lets it wait in its place
       };
-      const auto call = [](void* function, int) { return (*static_cast<std::function<int()>*>(function))(); };
-      sqlite3_busy_handler(sql.get(), call, &on_busy);
+      if (place > 0) set_busy_handler(sql, on_busy);
       sql.run("begin; select n from t where id = 1");
       ++served;
-      on_busy();
+      if (!has_joined) joined.release();
+      started.wait();
+      may_go[place + 1].count_down();
       done.wait();
     });
+    joined.acquire();
   }
-  while (waiting < crowd) std::this_thread::yield();
+  EXPECT_EQ(served, 1);
+  started.count_down();
   EXPECT_EQ(write(writer), SQLITE_OK);
   EXPECT_LT(served, crowd);
+  if (sqlite3_get_autocommit(writer.get()) == 0) writer.run("rollback");
   done.count_down();
 }
 
@@ -109,25 +129,40 @@ TEST_F(Locks, AWriterWithATemporaryTablePassesThemToo) {
 }
 
 // SQLite calls no busy handler for it. A pause in the line uses up the time that it gets without one.
+int write_in_query(const SqlConnection& sql) {
+  sqlite3_stmt* query = nullptr;
+  sqlite3_prepare_v2(sql.get(), "select id from t", -1, &query, nullptr);
+  EXPECT_EQ(sqlite3_step(query), SQLITE_ROW);
+  signal(SIGUSR1, [](int) { poll(nullptr, 0, 600); });
+  const std::jthread pauser([writer = pthread_self()] {
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+    pthread_kill(writer, SIGUSR1);
+  });
+  const int code = code_of(sql, "update t set n = 2");
+  sqlite3_finalize(query);
+  return code;
+}
+
 TEST_F(Locks, AWriterWithAnOpenQueryOutwaitsThemToo) {
-  const auto write = [](const SqlConnection& sql) {
-    signal(SIGUSR1, [](int) { poll(nullptr, 0, 600); });
-    const std::jthread pauser([writer = pthread_self()] {
-      std::this_thread::sleep_for(std::chrono::milliseconds(100));
-      pthread_kill(writer, SIGUSR1);
-    });
-    return code_of(sql, "update t set n = 2");
-  };
-  const auto write_in_query = [&](const SqlConnection& sql) {
-    sqlite3_stmt* query = nullptr;
-    sqlite3_prepare_v2(sql.get(), "select id from t", -1, &query, nullptr);
-    EXPECT_EQ(sqlite3_step(query), SQLITE_ROW);
-    const int code = write(sql);
-    sqlite3_finalize(query);
-    return code;
-  };
   expect_to_pass_readers_by([&] { return connect(); }, write_in_query);
   EXPECT_EQ(sum(), 2000);
+}
+
+// A series of tries would lose its place each time, and end as it met the other writer.
+TEST_F(Locks, OnceTheyHaveHeldItUpItWaitsInItsPlace) {
+  const SqlConnection other = connect();
+  int calls = 0;
+  std::function<int()> on_busy = [&] {
+    if (++calls <= 2) std::jthread([&] { other.run(calls == 1 ? "begin immediate" : "rollback"); }).join();
+    return 1;
+  };
+  const auto write = [&](const SqlConnection& sql) {
+    set_busy_handler(sql, on_busy);
+    const int code = write_in_query(sql);
+    code_of(other, "rollback");
+    return code;
+  };
+  expect_to_pass_readers_by([&] { return connect(); }, write);
 }
 
 TEST_F(Locks, AReaderThatLostItsTurnDoesNotWaitForItsOwnThread) {
