@@ -48,27 +48,29 @@ void Observer::look(Time now) {
     if (std::exchange(heard_at_, status.heard_at) != status.heard_at)
       engine_.note_primary(relay_.address_of(status.primary), own + status.lag);
   }
+  // The operator may promote this host, and later that one again.
+  const Name followed = status.role == Role::standby && relay_.record() == nullptr ? status.primary : "";
+  if (std::exchange(noted_primary_, followed) != followed && !followed.empty())
+    unwritten_primary_.emplace(followed, printable(relay_.address_of(followed)));
   std::erase_if(noted_, [&](const auto& each) { return !status.standbys.contains(each.first); });
-  std::erase_if(unwritten_, [&](const Name& name) { return !noted_.contains(name); });
   for (const auto& [name, standby] : status.standbys) {
     if (!standby.has_parted) synced_[name] = standby.synced;
     if (relay_.record() != nullptr) continue;
-    if (noted_.try_emplace(name, printable(relay_.address_of(name))).second) unwritten_.insert(name);
+    const auto [noted, is_new] = noted_.try_emplace(name, printable(relay_.address_of(name)));
+    if (is_new) unwritten_[name] = noted->second;
   }
-  if (now < write_at_) return;
-  write_at_ = now + retry_gap;  // if that fails, as on a full disk
-  write_notes(status);
-  write_at_ = {};
+  write_notes(now);
 }
 
-void Observer::write_notes(const Status& status) {
-  // The operator may promote this host, and later that one again.
-  const Name followed = status.role == Role::standby && relay_.record() == nullptr ? status.primary : "";
-  if (followed != noted_primary_ && !followed.empty())
-    home_.note_primary(followed, printable(relay_.address_of(followed)));
-  noted_primary_ = followed;
-  for (auto name = unwritten_.begin(); name != unwritten_.end(); name = unwritten_.erase(name))
-    home_.add_standby(*name, noted_.at(*name));
+// One that fails, as on a full disk, is tried again, even once its host has left.
+void Observer::write_notes(Time now) {
+  if (now < write_at_) return;
+  write_at_ = now + retry_gap;
+  if (unwritten_primary_) home_.note_primary(unwritten_primary_->first, unwritten_primary_->second);
+  unwritten_primary_.reset();
+  for (auto standby = unwritten_.begin(); standby != unwritten_.end(); standby = unwritten_.erase(standby))
+    home_.add_standby(standby->first, standby->second);
+  write_at_ = {};
 }
 
 // None for a commit from before this relay first looked.

@@ -24,7 +24,7 @@ class Observer {
   void list_weaknesses(const Condition& own, HostReport& report) const;
 
  private:
-  void write_notes(const Status& status);
+  void write_notes(Time now);
   std::optional<double> age_of_commit_after(uint64_t number, Time now) const;
   void describe_primary(const Status& status, Time now, HostReport& report) const;
   void describe_standby(const Status& status, Time now, HostReport& report) const;
@@ -34,9 +34,10 @@ class Observer {
   const Relay& relay_;
   Samples<Time> seen_at_;  // the primary's commits
   std::map<Name, uint64_t> synced_;
-  std::map<Name, std::string> noted_;  // in the home, since each standby's link was made
-  Names unwritten_;                    // those of them whose notes have yet to be stored
+  std::map<Name, std::string> noted_;      // in the home, since each standby's link was made
+  std::map<Name, std::string> unwritten_;  // standbys whose notes have yet to be stored
   Name noted_primary_;
+  std::optional<std::pair<Name, std::string>> unwritten_primary_;
   Time write_at_{};
   Time heard_at_{};
   std::optional<Time> complete_at_;  // when a standby last had all that it is known to have lacked

@@ -50,7 +50,7 @@ Testers, which are models, showed four more: two failovers in a row, an upgrade,
 | A standby remembers every primary | It is not told of a removal, so a retired host held a later primary |
 
 A tester (a model) also found that a standby whose disk was full as it began to follow never noted its primary, and so was not held later. `Observer::look` counted a note as written before it was.
-A note that fails is now tried again each second, on a primary too. `ReturningPrimary.IsNotedLaterIfTheNotesCouldNotBeWrittenAtFirst` shows it.
+A note that fails is now tried again each second, on a primary too. The first fix gave up once the link had ended, which another tester found. `ReturningPrimary.IsNotedLaterIfTheNotesCouldNotBeWrittenAtFirst` shows it.
 
 These stay, with scripts in `tests/known_issues/standbys`:
 

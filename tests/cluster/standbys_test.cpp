@@ -445,10 +445,14 @@ TEST_F(ReturningPrimary, IsNotedLaterIfTheNotesCouldNotBeWrittenAtFirst) {
   }
   for (Site* host : {&a_, &b_, &c_}) host->start();
   for (Site* host : {&a_, &b_}) host->await_log("cannot create");
-  for (const fs::path& note : notes) {
+  const auto expect_noted = [&](const fs::path& note) {
     fs::remove_all(partial_of(note));
     EXPECT_TRUE(wharf::test::eventually([&] { return fs::exists(note); })) << note;
-  }
+  };
+  expect_noted(notes[1]);
+  b_.kill();
+  a_.await_log("no link to 'b'");
+  expect_noted(notes[0]);
 }
 
 TEST_F(ReturningPrimary, WaitsForThePrimaryThatItReplaced) {
