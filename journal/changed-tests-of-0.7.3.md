@@ -1,7 +1,7 @@
 # The tests that 0.7.3 changed
 
 The checker and the authors are models, and the checker wrote none of these changes. It read the diff from a3e9cfda to 80070456.
-It found one weaker, and mended it with a test that nobody else has checked. No limit or timeout was raised, and no check of the simulator got an excuse.
+It found one weaker, and mended it with a test that [a second checker](#the-last-changes) found sound. No limit or timeout was raised, and no check of the simulator got an excuse.
 
 ## Ordinary tests
 
@@ -26,6 +26,18 @@ It found one weaker, and mended it with a test that nobody else has checked. No 
 | `Whereabouts.ARestoreGetsTheRights…`, and an import in `sqlite_programs.sh` | Likewise | The bug is the known issue `restore-to-a-name-that-was-set-aside`. Its script shows the restore, and not the import |
 | `NotedClock.ThatLeapsAheadPrunesNothing…` | It demands exactly 7 days | Stricter |
 | The first `expect_held` of `WaitsForStandbysThatAnEarlierReleaseNoted` | It went with a fix that was undone | The test is as in 0.7.2, and the bug is a known issue |
+
+## The last changes
+
+A second checker, also a model, judged these at d42322e0, and wrote none of them. Each passed at least three times, and failed with the fault that its row names.
+
+| test | change | verdict |
+|---|---|---|
+| `expect_to_pass_readers_by`, in three tests of `sqlite.Locks` | Each reader stays in its handler until the one before it is served | **Weaker under load.** The crowd and the limit are the same, but readers no longer compete at the gate, where the old form failed now and then for [a real bug](bugs/sqlite-writer-with-a-query-loses-its-place.md). That is now the known issue `starved-writer-waits-behind-readers`. With `passes_tentative` off two of the three fail, and without the repeated try the third does |
+| `Locks.OnceTheyHaveHeldItUpItWaitsInItsPlace` | New | Sound. It fails with the old `reserve`. It does not check that the wait ends, which real programs showed: at timeouts of 1 and 2 s, and after 3.4 s with one of 30 s |
+| `Outcome.ATicketIsLookedUpAgainIfTheSnapshotExpires` | New, with a hook in its fixture that no other test arms | Sound. It checks that its expiry was injected, and fails with the old `ask_history` |
+| `ReturningPrimary.IsNotedLaterIfTheNotes…` | The standby is killed before the primary can store its note | Stricter in that, and it fails with the old observer. Narrower in that only the standby now tries again during a link. The same function does it on a primary, as the control of `full-primary-never-notes-its-standby` shows |
+| `NotedByAnArchiver.ALeapAheadHoldsUpTheArchiversOwnPruning` | The first checker's | Sound. The line that it awaits is logged only after a whole pruning. It fails if the archiver prunes by its date alone |
 
 ## The simulator
 

@@ -60,4 +60,6 @@ These stay, with scripts in `tests/known_issues/standbys`:
 | `primary-is-not-held-before-its-next-relay` | A promotion with no relay is the only way to run without one. The host then sees what a cut-off primary sees. And only the relay's user can tell a directory of 0.7.1 with standbys from one of 0.7.2 with none |
 | `lost-directory-holds-again-and-remove-fails` | A tester, which is a model, found this stop, which the fix caused. `forgot-standbys` outlives a promotion, the status shows it only while the session is held, and `remove` knows only names. The status no longer advises that |
 | `promoted-host-is-not-held-for-a-stranger` | To wait for all of `--join` at each restart would make `remove` useless |
+| `full-primary-never-notes-its-standby` | A note that cannot be stored is only in the relay's memory, and ends with it. A standby's note of its primary is lost in the same way. To refuse the link until the note is stored was not tried |
+| `removed-standby-is-noted-again` | A tester, which is a model, found this stop, which the retry caused. A note that has yet to be stored outlives its link, and `remove` does not tell the relay. The retry stays, since the bug that it cures confirms stray commits |
 | `onlooker-of-a-replaced-primary-gives-old-rows` | An onlooker cannot see whether the roll call is over. To refuse always would shut it out of sound primaries |

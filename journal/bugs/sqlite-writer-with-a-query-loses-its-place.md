@@ -10,6 +10,6 @@
 
 **Cost.** A write that readers have held up can wait that long for a real writer, within its timeout, and be refused once that one commits.
 
-**What remains.** All who have left the line compete to be the heir, and the engine does not prefer one that passes. So under the same load the old test still failed 1 of 32 runs, and `BEGIN IMMEDIATE` once came after 33 readers. That needs a change in the engine's gate, which was not tried.
+**What remains.** All who have left the line compete to be the heir, and the engine does not prefer one that passes. So under the same load the old test still failed 1 of 32 runs, and `BEGIN IMMEDIATE` once came after 33 readers. That needs a change in the engine's gate, which was not tried. The known issue `sql/starved-writer-waits-behind-readers` shows it, on 0.7.2 too, with a pause in place of the load.
 
 **The tests' helper** assumed that its readers stay in order, which the line does not promise on a busy machine. Its handler also never slept, so each reader's time was always up, and such a waiter tries an open gate out of turn. Now they join one by one, ask for time as a busy timeout does, and each stays in its handler until the one before it is served. The crowd and the expectations are the same. With `passes_tentative` off, three of its four tests fail, and without the repeated try the other does.
