@@ -207,6 +207,9 @@ then, so go by [the manual](../README.md#documents) for how Wharf works today. [
 | [everyday-trouble](everyday-trouble.md) | What people do to a live database's files |
 | [bugs-from-the-search-of-format-3](bugs-from-the-search-of-format-3.md) | The first wide search of format 3 |
 | [search-of-0.6](search-of-0.6.md) | The search of 0.6, and a check that was wrong five times in six |
+| [search-of-0.7.3](search-of-0.7.3.md) | The search of 0.7.3 |
+| [final-check-of-one-host](final-check-of-one-host.md) | A record of clients on one host, checked against each promise |
+| [final-check-of-clusters](final-check-of-clusters.md) | The same on three hosts, with an archive |
 | [scripts-after-format-3](scripts-after-format-3.md) | Old bugs' scripts, run on format 3 |
 | [independent-check-of-0.4](independent-check-of-0.4.md) | Release 0.4 against its promises, on one host |
 | [independent-check-of-0.5](independent-check-of-0.5.md) | Release 0.5 against its promises, on one host |
