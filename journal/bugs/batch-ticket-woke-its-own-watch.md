@@ -9,3 +9,5 @@
 **What stays.** A ticket inside a step gives `possible` although nothing may have changed since, and the tester's script still objects to that. The record holds the pages of the whole step, so starting after it would miss a later member's change.
 
 **Test.** `Batches.AWatcherIsNeverCertainOfItsOwnTicketsChange`.
+
+**Still open.** The false `possible` is a weaker answer than a loop of `update_deferred` gets. `everyday/batch-ticket-gives-a-false-alarm` is expected to fail.
