@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.22)
-project(wharf VERSION 0.7.3 LANGUAGES C CXX
+project(wharf VERSION 0.8.0 LANGUAGES C CXX
         DESCRIPTION "An embedded, ordered, transactional key-value store shared by many processes")
 
 # A project that includes this one gets the libraries and nothing else.
@@ -39,6 +39,7 @@ endif()
 
 include(GNUInstallDirs)
 add_subdirectory(src)
+set(CMAKE_UNITY_BUILD OFF) # only the engine is written for it
 if(WHARF_SANITIZE OR WHARF_SANITIZE_THREADS)
   add_compile_options(-Og) # outside the engine, optimizing takes longer than it saves
 endif()

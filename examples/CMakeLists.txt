@@ -3,7 +3,7 @@ cmake_minimum_required(VERSION 3.22)
 project(wharf_examples LANGUAGES C CXX)
 
 if(NOT TARGET wharf::wharf)
-  find_package(wharf 0.7 REQUIRED)
+  find_package(wharf 0.8 REQUIRED)
 endif()
 set(EXAMPLES_LIBRARY wharf::wharf CACHE STRING "wharf::wharf, which is static, or wharf::shared")
 
