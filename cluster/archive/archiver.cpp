@@ -48,7 +48,8 @@ Archiver::Archiver(ArchiverOptions options)
 
 // A place that cannot be reached passes, so that the database keeps its log for it.
 void Archiver::check_place() {
-  caught([&] { admit(*store_, pager_); }, Errc::io);  // the first round meets it again
+  unrecorded(
+      "the first round meets it again", [&] { admit(*store_, pager_); }, Errc::io);
 }
 
 void Archiver::run() {

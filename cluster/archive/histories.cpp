@@ -26,7 +26,9 @@ struct Stretch {
 Source source_of(Store& store, const Path& path, std::span<const DatabaseName> databases) {
   if (path.bases.empty()) return {};
   uint64_t id = 0;
-  caught([&] { id = read_manifest(store, path.bases.back()->name).database_id; }, Errc::corrupt);
+  unrecorded(
+      "a history of unknown source supersedes no other",
+      [&] { id = read_manifest(store, path.bases.back()->name).database_id; }, Errc::corrupt);
   const auto name = std::ranges::find(databases, id, &DatabaseName::id);
   if (name == databases.end()) return {};
   return {*name, read_restoration(store, *name).value_or(ops::Restoration())};

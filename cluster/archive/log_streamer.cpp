@@ -21,8 +21,9 @@ uint64_t keep_reach(Catalog& catalog, const Head& head) {
   }
   for (const Base& base : catalog.bases()) {
     if (base.name.commit == id_of(head.last) && is_extended(base.name.times) && !base.is_damaged)
-      caught([&] { move_to_reach(catalog.store(), base.name, head.reach); },
-             Errc::corrupt);  // a restore reports that
+      unrecorded(
+          "a restore reports that", [&] { move_to_reach(catalog.store(), base.name, head.reach); },
+          Errc::corrupt);
   }
   return 0;
 }

@@ -118,13 +118,17 @@ std::string get_object(Store& store, const std::string& name) {
 
 std::optional<Head> read_head(Store& store, const std::string& name) {
   std::optional<Head> head;
-  caught([&] { head = get_whole<Head>(store, name); }, Errc::corrupt);
+  unrecorded(
+      "a head only sums up what the objects say, and verify reports it",
+      [&] { head = get_whole<Head>(store, name); }, Errc::corrupt);
   return head;
 }
 
 std::optional<ops::Restoration> read_restoration(Store& store, const DatabaseName& name) {
   std::optional<ops::Restoration> restoration;
-  caught([&] { restoration = get_whole<ops::Restoration>(store, spelled(name)); }, Errc::corrupt);
+  unrecorded(
+      "that history then supersedes no other, and verify reports it",
+      [&] { restoration = get_whole<ops::Restoration>(store, spelled(name)); }, Errc::corrupt);
   return restoration;
 }
 

@@ -124,7 +124,8 @@ void run_both(ServiceOptions options, archive::ArchiverOptions archiving) {
     archiving.store.interrupted = [stop] { return stop.stop_requested() || cli::stop_requested(); };
     archive_patiently(archiving);
   });
-  caught([&] { service.run(); }, Errc::interrupted);
+  unrecorded(
+      "it was asked to stop", [&] { service.run(); }, Errc::interrupted);
 }
 
 std::optional<ino_t> inode_at(const std::filesystem::path& path) {

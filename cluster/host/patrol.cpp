@@ -56,8 +56,10 @@ void Patrol::run() {
     if (is_ending_.load() != 0) return;
     const Nanos now = platform::now();
     if (const std::optional<PageId> id = take_request()) {
-      pager_.errors().attempt("patrol.resend",
-                              [&] { caught([&] { commit_again(*id); }, Errc::not_primary); });
+      pager_.errors().attempt("patrol.resend", [&] {
+        unrecorded(
+            "the new primary will be asked", [&] { commit_again(*id); }, Errc::not_primary);
+      });
     } else if (now < due || bytes_per_second_ == 0) {
       bell.wait(signal, now < due ? due - now : report_gap);
     } else if (!pager_.errors().attempt("patrol.read", [&] { due = now + read_on(); })) {
@@ -73,7 +75,9 @@ Nanos Patrol::read_on() {
   const std::unique_ptr<Lane> lane = pager_.cold_lane();
   lane->pin(Start::durable);
   PageId count = tree::first_allocated_page;
-  caught([&] { count = tree::page_count(*lane); }, Errc::corrupt, Errc::io);  // which is in one of those
+  unrecorded(
+      "the count is in one of the pages that are read then", [&] { count = tree::page_count(*lane); },
+      Errc::corrupt, Errc::io);
   for (uint32_t left = pages_per_snapshot; left > 0 && next_ < count; --left) pages.insert(next_++);
   const std::vector<PageId> found = unreadable_among(*lane, pages);
   {
@@ -105,7 +109,7 @@ std::vector<PageId> Patrol::unreadable_among(Lane& lane, const std::set<PageId>&
     const std::vector<tree::Run> used = tree::runs_in_use(lane);
     std::erase_if(found, [&](PageId id) { return !tree::is_among(used, id); });
   };
-  if (!found.empty()) caught(keep_used, Errc::corrupt, Errc::io);
+  if (!found.empty()) unrecorded("unused pages are then reported too", keep_used, Errc::corrupt, Errc::io);
   found.resize(std::min(found.size(), damaged_max));
   return found;
 }

@@ -85,8 +85,10 @@ bool RealEngine::has_outlived_quorum() const {
     const bool has_it = history.search([&](const Epoch& epoch) { return epoch.tag == tag; }).has_value();
     return Finding{has_it ? Fate::confirmed : Fate::absent};
   };
-  Fate fate = Fate::unknown;  // if it is damaged, which the quorum may mend
-  if (tag) caught([&] { fate = pager().ask_history(find).fate; }, Errc::corrupt);
+  Fate fate = Fate::unknown;
+  if (tag)
+    unrecorded(
+        "the quorum may mend the history", [&] { fate = pager().ask_history(find).fate; }, Errc::corrupt);
   return fate == Fate::confirmed;
 }
 

@@ -42,20 +42,24 @@ template <class Work>
   }
 }
 
-// Runs `work`, and drops its failure with no record. The caller states why that is right.
-template <class Work>
-void unrecorded(const char* /*reason*/, Work work) {
-  [[maybe_unused]] const bool succeeded = succeeds(std::move(work));
-}
-
 // Runs `work`, and returns the Error that ended it if that has one of the `codes`. Any other is passed on.
-WHARF_OPAQUE std::optional<Error> caught(const auto& work, auto... codes) {
+[[nodiscard]] WHARF_OPAQUE std::optional<Error> caught(const auto& work, auto... codes) {
   try {
     work();
     return std::nullopt;
   } catch (const Error& error) {
     if (((error.code() != codes) && ...)) throw;
     return error;
+  }
+}
+
+// Runs `work`, and drops its failure with no record. The caller states why that is right. If any `codes` are given, an Error
+// with another is passed on.
+void unrecorded(const char* /*reason*/, const auto& work, auto... codes) {
+  if constexpr (sizeof...(codes) == 0) {
+    [[maybe_unused]] const bool succeeded = succeeds(work);
+  } else {
+    [[maybe_unused]] const std::optional<Error> error = caught(work, codes...);
   }
 }
 

@@ -41,7 +41,9 @@ bool TrayWriter::take(uint32_t group, GroupVersions& versions) {
     if (sheaf.is_unknown()) return false;
     reached("sweep.reads_part");
     SoundCopy sound = SoundCopy::none;
-    caught([&] { sound = read_slot(piece_.file(), grid_, sheaf, sheaf.slot_of(group), bytes_); }, Errc::io);
+    unrecorded(
+        "it is noted as damage below",
+        [&] { sound = read_slot(piece_.file(), grid_, sheaf, sheaf.slot_of(group), bytes_); }, Errc::io);
     piece_.show_progress();
     if (sound != SoundCopy::first) piece_.note_damage();
     if (sound == SoundCopy::none && sheaf.is_mirror()) continue;

@@ -83,9 +83,11 @@ void notice_overwriting(const Region& region, const FileSet& files) {
   const platform::File& file = files.main_reader();
   if (has_replaced_bytes(region, file)) return region->marks.overwritten.store(1);
   bool is_own = false;
-  caught([&] { is_own = looks_like_own_file(region, file); }, Errc::io);  // the root has a second copy
+  unrecorded(
+      "the root has a second copy", [&] { is_own = looks_like_own_file(region, file); }, Errc::io);
   if (is_own) return;
-  caught(
+  unrecorded(
+      "the file then counts as overwritten",
       [&] {
         is_own = !has_anothers_header(region, file) && !lacks_tally(region, file) &&
                  !lacks_newest_root(region, file);

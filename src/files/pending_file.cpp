@@ -103,7 +103,8 @@ std::unique_ptr<PacedWriter> create_locked(const Path& target, std::span<const F
 // What cannot be listed, opened or removed is in nobody's way.
 PendingFile::Leftovers PendingFile::remove_leftovers(const Path& target) {
   std::vector<Path> paths;
-  caught([&] { paths = platform::neighbours_of(target); }, Errc::io);
+  unrecorded(
+      "the usual name is still tried", [&] { paths = platform::neighbours_of(target); }, Errc::io);
   std::erase_if(paths, [&](const Path& path) { return !is_random_name(path, target); });
   paths.push_back(usual_name(target));
   Leftovers found;

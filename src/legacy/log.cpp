@@ -254,7 +254,9 @@ bool Log::shows_more_was_durable(uint64_t offset, Generation generation, uint64_
 
 void Log::make_durable() const {
   std::optional<platform::File> writer;
-  caught([&] { writer = platform::File::open(file_.path(), platform::Access::write); }, Errc::read_only);
+  unrecorded(
+      "the tail is then compared with the disk",
+      [&] { writer = platform::File::open(file_.path(), platform::Access::write); }, Errc::read_only);
   if (writer && writer->status().identity == file_.status().identity) {
     reached("upgrade.rewrites_tail");
     return rewrite_and_sync(*writer, [&] {

@@ -30,7 +30,9 @@ bool has_lost_twin(const Log& log, Generation generation) {
   const SessionHeader& session = log.region().header();
   std::array<char, disk_sector_bytes + 1> bytes{};  // parse_record wants a byte after the record
   const uint64_t offset = segment_offset(*segment, session.segment_bytes, 1);
-  caught([&] { log.file().read_unchecked(offset, MutableBytes(bytes).first(disk_sector_bytes)); }, Errc::io);
+  unrecorded(
+      "an unreadable twin counts as lost",
+      [&] { log.file().read_unchecked(offset, MutableBytes(bytes).first(disk_sector_bytes)); }, Errc::io);
   const auto opening = load<Opening>(&bytes[sizeof(RecordHeader)]);
   const bool is_there =
       opening.database_id == session.database_id && parse_record(bytes, start_of(generation), opening.salt);
@@ -79,7 +81,9 @@ void notice_lost_flush(const Log& log, LogPosition end) {
     RecordHeader record{};
     const uint64_t offset =
         segment_offset(*segment, log.region().header().segment_bytes, copy) + offset_of(position);
-    caught([&] { log.file().read_unchecked(offset, mutable_bytes_of(record)); }, Errc::io);
+    unrecorded(
+        "an unreadable copy counts as damaged",
+        [&] { log.file().read_unchecked(offset, mutable_bytes_of(record)); }, Errc::io);
     if (record.position == position) return;
   }
   if (generation_of(position) >= log.reset().reusable_below()) log.reset().note_damage(end);

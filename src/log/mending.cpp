@@ -124,7 +124,9 @@ bool mend_log(const Log& log, const Replay& replay) {
   // A note is as good a proof of a flush as a later record. That sync has covered the case that the files are fresh copies.
   if (copies_agree && first.at_first_try && (replay.tail.empty() || replay.end <= replay.noted)) {
     bool is_twin_stored = false;
-    caught([&] { is_twin_stored = !rewrite_unstored(log, replay, 1); }, Errc::io, Errc::no_space);
+    unrecorded(
+        "the twin is stored again below", [&] { is_twin_stored = !rewrite_unstored(log, replay, 1); },
+        Errc::io, Errc::no_space);
     if (is_twin_stored) return mend_evicted(log, replay) && (reached("recovery.tail_was_noted"), true);
   }
   const Stored twin = CopyMender(log, 1).with_unstored(replay).with_faults(replay).with_tail(replay).store();

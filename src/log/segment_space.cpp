@@ -113,7 +113,9 @@ bool SegmentSpace::try_zero(uint32_t segment, uint32_t bytes, std::optional<Dire
   if (!allocate(segment, needed)) return false;
   // A log that has outgrown a first step will probably fill the segment, which one call gives fewer extents.
   if (!is_disk_tight(region_))
-    caught([&] { allocate(segment, begin == 0 ? step_end : region_.header().usable_bytes); }, Errc::no_space);
+    unrecorded(
+        "what is needed has been allocated",
+        [&] { allocate(segment, begin == 0 ? step_end : region_.header().usable_bytes); }, Errc::no_space);
   const uint32_t end = std::clamp(allocated(segment), needed, step_end);
   if (!directly || !write_zeros_directly(segment, begin, end, *directly))
     write_zeros(keeper, segment, begin, end);

@@ -176,7 +176,9 @@ CheckReport check_database(Database& database, const Pace& pace) {
                [&] { blame_tables_for_layers(*lane, found.damage); });
   for (tree::Damage& damage : found.damage) {
     uint64_t offset = 0;
-    caught([&] { offset = file_offset_of(pager, damage.page); }, Errc::io);
+    unrecorded(
+        "the damage is reported with no offset then", [&] { offset = file_offset_of(pager, damage.page); },
+        Errc::io);
     report.damage.push_back({damage.page, offset, std::move(damage.owner), std::move(damage.cause)});
   }
   for (const tree::TreeSummary& tree : found.trees) {

@@ -36,8 +36,9 @@ inline txn::Engine::WorkspacePtr look_at_feeds_ends(txn::Engine& engine) {
 // can vouch for its own commits when the history has forgotten their epoch. A standby that is behind the point waits for it.
 inline bool is_known(txn::Engine& engine, Database& database, Point point) {
   if (database.role().role == Role::standby && look_at_feed(engine)->lane().point().number < point.number)
-    caught([&] { engine.begin_fresh(Freshness::at_least(point)); },
-           Errc::outcome_unknown);  // which is told apart below
+    unrecorded(
+        "a lost commit is told apart below", [&] { engine.begin_fresh(Freshness::at_least(point)); },
+        Errc::outcome_unknown);
   bool is_in_reach = false;
   {
     const txn::Engine::WorkspacePtr snapshot = look_at_feed(engine);

@@ -18,7 +18,8 @@ class LivePages final : public PageReader {
     read_or_blame(id, [&] { lane_.read_into(id, body); });
   }
   void prefetch(PageId first, uint32_t count) override {
-    caught([&] { lane_.prefetch(first, count); }, Errc::io);
+    unrecorded(
+        "the read itself reports it", [&] { lane_.prefetch(first, count); }, Errc::io);
   }
 
  private:

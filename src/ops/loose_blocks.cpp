@@ -20,7 +20,8 @@ bool is_sealed_page(ByteSpan block) {
 
 bool read_block(const platform::File& file, uint64_t block, MutableBytes into) {
   size_t bytes = 0;
-  caught([&] { bytes = file.read(block * into.size(), into); }, Errc::io);
+  unrecorded(
+      "the caller passes over such a block", [&] { bytes = file.read(block * into.size(), into); }, Errc::io);
   return bytes == into.size();
 }
 

@@ -66,7 +66,8 @@ std::optional<Target> read_target(const File& file) {
         target->is_unwritten = is_unwritten(file, *header, LogPosition{target->origin->position});
     }
   };
-  caught(read, Errc::corrupt, Errc::incompatible, Errc::io);
+  unrecorded("the caller then refuses to replace it unasked", read, Errc::corrupt, Errc::incompatible,
+             Errc::io);
   return target;
 }
 
@@ -122,7 +123,9 @@ class Restore {
     standby_ = target;
     standbys_pages_ = RawPages::open(old);
     Point last{0, target->last_commit};
-    caught([&] { last.epoch = tree::read_root_record(standbys_pages_->reader()).epoch_tag; }, Errc::corrupt);
+    unrecorded(
+        "an epoch of 0 matches no backup's",
+        [&] { last.epoch = tree::read_root_record(standbys_pages_->reader()).epoch_tag; }, Errc::corrupt);
     return BackupChain::Standby{target->origin.value(), last, &standbys_pages_->reader()};
   }
 

@@ -52,7 +52,8 @@ LogPosition position_above(const File& file) {
       take(header->floor(), header->log_reached, header->needs_log());
     }
   };
-  caught(read, Errc::corrupt, Errc::incompatible, Errc::io);
+  unrecorded("a file with no sound header names no positions", read, Errc::corrupt, Errc::incompatible,
+             Errc::io);
   return above;
 }
 
@@ -88,7 +89,9 @@ void remove_log_of(const File& replaced, const File& successor) {
 
 bool is_file_of(const File& file, uint64_t database_id) {
   std::optional<FileHeader> header;
-  caught([&] { header = read_file_header(file); }, Errc::corrupt, Errc::incompatible, Errc::io);
+  unrecorded(
+      "such a file is nobody's", [&] { header = read_file_header(file); }, Errc::corrupt, Errc::incompatible,
+      Errc::io);
   return header && header->identity.database_id == database_id;
 }
 

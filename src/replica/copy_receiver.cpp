@@ -48,7 +48,7 @@ std::vector<tree::Run> runs_surely_in_use(PageReader& pages) {
   const auto list = [&] {
     if (!tree::may_have_leaks(tree::read_root_record(pages))) runs = tree::runs_in_use(pages);
   };
-  caught(list, Errc::corrupt, Errc::io);
+  unrecorded("the copy then replaces every page", list, Errc::corrupt, Errc::io);
   return runs;
 }
 

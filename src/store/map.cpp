@@ -89,7 +89,7 @@ std::vector<Line> Map::lines_of_zone(uint32_t zone) {
       if (const SheetRef ref = tree_.ref_at({0, leaf}); ref.is_stored())
         source_.file.start_read(grid.offset_of_block(ref.copies.first), grid.page_bytes);
     };
-    caught(ask, Errc::io);
+    unrecorded("the read below meets it again", ask, Errc::io);
   }
   std::vector<Line> lines(grid.zone_groups);
   for (uint32_t index = 0; index < lines.size(); ++index) lines[index] = line(first + index);

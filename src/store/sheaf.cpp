@@ -120,7 +120,9 @@ bool read_sheaf(const platform::File& file, const Grid& grid, const SheafRef& sh
       continue;
     }
     SoundCopy sound = SoundCopy::none;
-    caught([&] { sound = read_slot(file, grid, sheaf, slot, reread); }, Errc::io);
+    unrecorded(
+        "the caller is told of the damage below", [&] { sound = read_slot(file, grid, sheaf, slot, reread); },
+        Errc::io);
     is_first_sound &= sound == SoundCopy::first;
     sound == SoundCopy::none ? on_damage(slot) : for_each_in_slot(reread.span(), visit);
   }

@@ -96,7 +96,7 @@ struct Leaves {
                    [&](const Value& /*value*/) { has_large_value = true; });
         if (!has_large_value) sound[index] = std::move(summary);
       };
-      caught(look, Errc::corrupt, Errc::io);
+      unrecorded("the leaf is checked again, and reported then", look, Errc::corrupt, Errc::io);
     }
     return std::ranges::count_if(sound, &std::optional<TreeSummary>::has_value);
   }
@@ -303,8 +303,9 @@ class Checker {
     }
     std::shared_ptr<Leaves> leaves;
     if (helpers_ != nullptr && node.level() == 1)  // a child's number may be out of range
-      caught([&] { leaves = std::make_shared<Leaves>(node, keys, bounds, pages_.body_bytes()); },
-             Errc::corrupt);
+      unrecorded(
+          "the children are then checked one by one",
+          [&] { leaves = std::make_shared<Leaves>(node, keys, bounds, pages_.body_bytes()); }, Errc::corrupt);
     if (leaves) return hand_out(leaves, node.id());
     for (uint32_t index = 0; index <= keys.size(); ++index)
       check_child(node, index, bounds_of_child(keys, bounds, index));

@@ -85,7 +85,8 @@ bool lists_ended_commit(ByteSpan page, uint64_t tag, CommitNumber commit) {
   };
   PlainReader pages(page.size(), "", build, [](PageId /*first*/, uint32_t /*count*/) {});
   std::optional<Epoch> epoch;
-  caught([&] { epoch = epoch_with(pages, leaf, commit); }, Errc::corrupt);
+  unrecorded(
+      "the page may be of any other kind", [&] { epoch = epoch_with(pages, leaf, commit); }, Errc::corrupt);
   return epoch && epoch->tag == tag;
 }
 

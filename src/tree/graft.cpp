@@ -66,8 +66,9 @@ bool supersedes(const Node& leaf, Cursor& old_rows) {
 
 uint32_t graft_leaves(PageEditor& pages, PageId source, PageId target, uint32_t leaves_max) {
   Scion scion;
-  // Moving the rows one by one may not need the page that failed.
-  caught([&] { survey(pages, source, target, leaves_max, scion); }, Errc::corrupt, Errc::io);
+  unrecorded(
+      "moving the rows one by one may not need that page",
+      [&] { survey(pages, source, target, leaves_max, scion); }, Errc::corrupt, Errc::io);
   if (scion.leaves.empty() || (scion.leaves.size() < grafted_leaves_min && !sometimes("tree.grafts_few")))
     return 0;
 

@@ -34,7 +34,9 @@ std::vector<PageId> catalogue_pages(PageReader& pages) {
   const auto add_tree = [&](PageId root) {
     if (root == 0) return;
     found.insert(root);
-    caught([&] { add_descendants(pages, read_node(pages, root).node, found); }, Errc::corrupt, Errc::io);
+    unrecorded(
+        "the list has what can still be found",
+        [&] { add_descendants(pages, read_node(pages, root).node, found); }, Errc::corrupt, Errc::io);
   };
   RootRecord root{};
   PublishedSets published;
@@ -42,7 +44,7 @@ std::vector<PageId> catalogue_pages(PageReader& pages) {
     root = read_root_record(pages);
     published = PublishedSets::read(pages);
   };
-  caught(read_root_page, Errc::corrupt, Errc::io);
+  unrecorded("the list has what can still be found", read_root_page, Errc::corrupt, Errc::io);
   if (root.has_space_page != 0) found.insert(space_page);
   for (const auto field : catalogue_roots) {
     if (field != &RootRecord::epochs_root) add_tree(root.*field);

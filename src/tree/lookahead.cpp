@@ -21,7 +21,8 @@ size_t Lookahead::ask(PageReader& pages, PageId root, const std::vector<std::str
     }
   };
   reached("lookahead.asks");
-  if (keys.size() > 1) caught(descend, Errc::corrupt, Errc::io, Errc::snapshot_expired);
+  if (keys.size() > 1)
+    unrecorded("the read itself reports it", descend, Errc::corrupt, Errc::io, Errc::snapshot_expired);
   return nodes.size();
 }
 

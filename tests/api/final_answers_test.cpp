@@ -35,7 +35,8 @@ TEST(FinalAnswers, NoReadShowsACommitInDoubtThatNoRecoveryWouldReach) {
   std::filesystem::resize_file(dir.file("db-commits"), 0);
   const std::optional<Error> error = caught([&] { put("in doubt"); }, Errc::outcome_unknown, Errc::corrupt);
   std::optional<std::string> shown;
-  caught([&] { shown = db.snapshot().get(table, "in doubt"); }, Errc::corrupt);
+  unrecorded(
+      "a refusal shows no row", [&] { shown = db.snapshot().get(table, "in doubt"); }, Errc::corrupt);
   const bool is_lost = error && Database::State::engine_behind(db).pager().log().reset().has_damage();
   EXPECT_EQ(shown.has_value(), !is_lost);
 }

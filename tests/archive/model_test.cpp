@@ -111,7 +111,8 @@ struct Model {
   std::optional<CommitId> latest() {  // nullopt if it is refused as ambiguous
     Catalog catalog(store);
     std::optional<CommitId> found;
-    caught([&] { found = find_goal(catalog, {}).commit; }, Errc::invalid_argument);
+    unrecorded(
+        "no goal is found then", [&] { found = find_goal(catalog, {}).commit; }, Errc::invalid_argument);
     return found;
   }
 

@@ -431,7 +431,8 @@ void start_a_thread_at_exit() {
   });
   std::atexit([] {
     is_running = true;
-    caught([] { const platform::Thread thread([] {}); }, Errc::io);
+    unrecorded(
+        "only a hang or a crash matters", [] { const platform::Thread thread([] {}); }, Errc::io);
     is_running = false;
   });
 }

@@ -261,7 +261,9 @@ TEST_F(Onlooker, NeverAnswersFromAHistoryThatACopyHasReplaced) {
     const Database database = writer();
     for (int commit = 0; commit < 20; ++commit) put_rows(database, "t", {{"key", concat("new", commit)}});
   }
-  caught([&] { EXPECT_EQ(reader.snapshot().get(table, "key"), "new19"); }, Errc::incompatible);
+  unrecorded(
+      "a refusal is right too", [&] { EXPECT_EQ(reader.snapshot().get(table, "key"), "new19"); },
+      Errc::incompatible);
 }
 
 // The watch is driven by hand, since a notifier's thread might look while the writer is still there.

@@ -28,7 +28,8 @@ class Overwriting : public testing::Test {
     copy_in(bytes);
     EXPECT_THROW(first.commit(), Error);
     EXPECT_THAT([&] { second.commit(); }, was_overwritten());
-    caught([&] { database.checkpoint(); }, Errc::incompatible);
+    unrecorded(
+        "it need only write nothing", [&] { database.checkpoint(); }, Errc::incompatible);
   }
 
   static testing::Matcher<const std::function<void()>&> was_overwritten() {
@@ -186,8 +187,10 @@ TEST_F(Overwriting, ACheckpointOrACloseThatIsUnderWayWritesNoMore) {
     SCOPED_TRACE(step);
     put_rows(Database::open(path_), "t", numbered_rows(500, 100, 2));
     const auto service = stop_child_at(step, [&] {
-      caught([&] { put_rows(Database::open(path_), "t", numbered_rows(500, 100, 3)); }, Errc::incompatible,
-             Errc::outcome_unknown);
+      unrecorded(
+          "it need only write nothing",
+          [&] { put_rows(Database::open(path_), "t", numbered_rows(500, 100, 3)); }, Errc::incompatible,
+          Errc::outcome_unknown);
     });
     copy_in(yesterday_);
     service->resume();

@@ -893,7 +893,9 @@ TEST_F(Nodes, NothingVouchesForAReadOnAPrimaryThatMayHaveBeenReplaced) {
   const auto second_writes = [&](Transaction& writes, size_t index) {
     if (index == 1) writes.put(table, "k", "v");
   };
-  caught([&] { db.update_many(2, second_writes, tickets); }, Errc::busy, Errc::outcome_unknown);
+  unrecorded(
+      "only the tickets matter", [&] { db.update_many(2, second_writes, tickets); }, Errc::busy,
+      Errc::outcome_unknown);
   for (const Ticket ticket : tickets) EXPECT_FALSE(db.poll(ticket));
   a().confirm_all();
 }
@@ -1021,7 +1023,9 @@ TEST_F(Nodes, AnOnlookerSeesOnlyConfirmedCommitsAndGetsNoRound) {
   a().db.checkpoint();
   EXPECT_EQ(contents_of(reader.snapshot())["t"], (Rows{{"first", "row"}, {"new", "2"}}));
   EXPECT_EQ(reader.role().role, Role::standby);
-  caught([&] { EXPECT_EQ(contents_of(std::move(old))["t"], first_rows_); }, Errc::snapshot_expired);
+  unrecorded(
+      "an expiry is right too", [&] { EXPECT_EQ(contents_of(std::move(old))["t"], first_rows_); },
+      Errc::snapshot_expired);
 }
 
 TEST_F(Nodes, AnOnlookersSnapshotOutlastsACheckpointThatBeganBeforeTheLogShowedAConfirmation) {

@@ -378,7 +378,8 @@ TEST_P(SmallDiskAndALateCompaction, ThatDiesAfterItsCallLeavesCommitsTheirRoom) 
     Options brief = options_;
     brief.timeout = std::chrono::milliseconds(500);
     const Database impatient = Database::open(path_, brief);
-    caught(
+    unrecorded(
+        "only the file's size matters",
         [&] {
           for (uint64_t row = 0; row < 400; ++row)
             put_rows(impatient, "new", {{key_of(row), patterned(900, row)}});
@@ -745,7 +746,8 @@ TEST_F(SmallDisk, WithNoRoomToMergeManyLargeTransactionsOnOneTableTakesDrops) {
         Rows rows;
         for (uint64_t row = writers.size(); row < count; row += 8)
           rows[key_of(row) + "+"] = patterned(100, row);
-        caught([&] { put_rows(open(), "large", rows); }, Errc::no_space);
+        unrecorded(
+            "the disk is meant to fill", [&] { put_rows(open(), "large", rows); }, Errc::no_space);
       }));
     }
     fill_disk();

@@ -21,7 +21,7 @@ WHARF_OPAQUE void litter_the_stack() {
 
 WHARF_OPAQUE bool has_result() {
   Result result;
-  caught([&] { result = refuse(); }, Errc::io);
+  EXPECT_TRUE(caught([&] { result = refuse(); }, Errc::io));
   return result.has_value();
 }
 

@@ -42,7 +42,8 @@ void Source::read(PageId id, MutableBytes page) const {
   platform::expect_faults();
   const std::lock_guard lock(mutex_);
   bool is_read = false;
-  caught([&] { is_read = try_read(id, true, page); }, Errc::io);
+  unrecorded(
+      "a careful read follows", [&] { is_read = try_read(id, true, page); }, Errc::io);
   if (!is_read && !try_read(id, false, page)) fail_page_damaged(id);
 }
 

@@ -38,7 +38,10 @@ bool compare_directly(int descriptor, uint64_t offset, ByteSpan bytes, const aut
 bool reads_directly_as(const File& file, int descriptor, uint64_t offset, ByteSpan bytes) {
   bool is_same = bytes.empty();
   const auto read = std::bind_front(&File::read_unchecked, &file);
-  if (!is_same) caught([&] { is_same = compare_directly(descriptor, offset, bytes, read); }, Errc::io);
+  if (!is_same)
+    unrecorded(
+        "the caller writes the bytes again",
+        [&] { is_same = compare_directly(descriptor, offset, bytes, read); }, Errc::io);
   return is_same;
 }
 
@@ -66,7 +69,7 @@ std::vector<ByteRange> File::cached_ranges() const {
     const auto ask = [&] {
       is_known = mincore(map(size, Access::read, offset).data(), size, states.data()) == 0;
     };
-    if (may_ask) caught(ask, Errc::io);
+    if (may_ask) unrecorded("the range then counts as cached", ask, Errc::io);
     if (is_known && std::ranges::none_of(states, [](unsigned char state) { return state % 2 == 1; }))
       continue;
     if (ranges.empty() || ranges.back().end() != offset) ranges.push_back({offset, 0});
@@ -82,7 +85,12 @@ bool File::rewrite_what_the_disk_lacks(ByteRange range) const {
   // Nothing if the bytes cannot be read at all, since then the cache lacks them too.
   const auto cached = [&](uint64_t offset, size_t size) {
     std::optional<ByteSpan> bytes;
-    caught([&] { bytes.emplace(buffer.data(), read_unchecked(offset, {buffer.data(), size})); }, Errc::io);
+    unrecorded(
+        "the disk's copy is then the only one",
+        [&] {
+          bytes.emplace(buffer.data(), read_unchecked(offset, {buffer.data(), size}));
+        },
+        Errc::io);
     return bytes;
   };
   bool has_written = false;

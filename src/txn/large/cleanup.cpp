@@ -44,7 +44,9 @@ void add_trees_of(PageReader& pages, const LayerSet& set, std::set<uint64_t>& hi
 bool expire_feed_in_place(Lane& lane, Chunker& chunker, const Deadline& deadline) {
   CommitNumber through = 0;
   lane.pin(Start::ordered);
-  caught([&] { through = feed::last_to_expire(lane, feed_time_now()); }, Errc::corrupt, Errc::io);
+  unrecorded(
+      "the read has recorded it, and a check reports it",
+      [&] { through = feed::last_to_expire(lane, feed_time_now()); }, Errc::corrupt, Errc::io);
   lane.unpin();
   for (bool is_done = through == 0; !is_done; is_done = is_done || deadline.passed())
     chunker.commit(lane, [&](Chunk& pages) { is_done = feed::expire_through(pages, through); });
@@ -56,7 +58,9 @@ void trim_feed(Lane& lane, Chunker& chunker) {
   const uint64_t now = feed_time_now();
   bool is_due = false;
   lane.pin(Start::ordered);
-  caught([&] { is_due = feed::needs_trimming(lane, now); }, Errc::corrupt, Errc::io);
+  unrecorded(
+      "the read has recorded it, and a check reports it", [&] { is_due = feed::needs_trimming(lane, now); },
+      Errc::corrupt, Errc::io);
   lane.unpin();
   if (is_due) chunker.commit(lane, [&](Chunk& pages) { feed::trim(pages, now); });
 }

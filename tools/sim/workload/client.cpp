@@ -324,7 +324,8 @@ void Client::read(bool everything) {
   const bool looks_on = world_.scheduler.process().looks_on;
   std::optional<Snapshot> latest;
   if (looks_on && world_.history.records().size() % 2 == 0)
-    caught([&] { latest = database_.snapshot(Freshness::latest()); }, Errc::busy);
+    unrecorded(
+        "a plain snapshot follows", [&] { latest = database_.snapshot(Freshness::latest()); }, Errc::busy);
   const bool is_latest = latest.has_value();
   Snapshot snapshot = is_latest ? std::move(*latest) : database_.snapshot();
   if (writer != nullptr && writer == world_.history.disclosed() && !looks_on)

@@ -105,7 +105,8 @@ void Follower::tend(Database& database) {
   } else {
     const Point through = copy_ && world_.history.epoch() == copy_->epoch ? copy_->point : status.last;
     world_.trace("expires the feed through commit ", through.number);
-    caught([&] { expire_feed(database, through); }, Errc::feed_expired);
+    unrecorded(
+        "another process has expired more", [&] { expire_feed(database, through); }, Errc::feed_expired);
   }
 }
 
