@@ -3,13 +3,14 @@
 Each entry records one decision: the problem, the options that were tried, their numbers, and what failed. An entry describes the code as it was
 then, so go by [the manual](../README.md#documents) for how Wharf works today. [The glossary](../docs/glossary.md) defines the terms.
 
-[bugs/](bugs) has a short file for each bug, named for its symptom, with its cause and what was done about it. [known-issues.md](../README.md#known-issues) lists those that are open.
+[bugs/](bugs) has a short file for each bug, named for its symptom, with its cause and what was done about it. [known-issues.md](../docs/known-issues.md) lists those that are open.
 
 ## The whole design
 
 | entry | about |
 |---|---|
 | [library-not-cluster](library-not-cluster.md) | Why Wharf is a library on one host |
+| [limits](limits.md) | What no design can promise, with the proofs |
 | [prior-art](prior-art.md) | What was taken from other engines, and what was not |
 | [plain-protocol](plain-protocol.md) | Laying the code out so that the protocol can be read |
 | [format-2](format-2.md) | The design of format 2, before it was built |
