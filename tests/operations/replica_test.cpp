@@ -1248,6 +1248,28 @@ TEST_F(Nodes, AnIncrementHasAFreePageThatACopyPutToUseAsItWas) {
   EXPECT_EQ(contents_of(Database::open(dir_.file("restored")).snapshot()), contents_of(a().db.snapshot()));
 }
 
+// The base leaves the feed out, and the feed's pages of a large value then go to a row with the same bytes.
+TEST_F(Nodes, AnIncrementHasAPageThatItsBaseLeftOutAndACopyPutToUseAsItWas) {
+  start_lagging();
+  const std::string value(20'000, 'v');
+  enable_feed(a().db);
+  put_rows(a().db, "t", {{"large", value}});
+  put_rows(a().db, "t", {{"large", "small"}});
+  b().follow(a());
+  const BackupInfo full = backup(b().db, dir_.file("full"), {.pace = full_speed});
+  disable_feed(a().db);
+  for (const char* key : {"one", "two", "three", "four"}) put_rows(a().db, "t", {{key, value}});
+
+  const TempDir home;
+  replica::CopyReceiver receiver(home.path(), &pager_of(b().db),
+                                 {b().relay.confirmed(), b().db.snapshot().point().epoch});
+  receiver.take(0, replica::CopySender(pager_of(a().db), a().relay).read(0, {}, 1 << 24).bytes);
+  receiver.install_into(b().relay);
+  backup(b().db, dir_.file("increment"), {.since = full.next_since, .pace = full_speed});
+  restore({dir_.file("full"), dir_.file("increment")}, dir_.file("restored"));
+  EXPECT_EQ(contents_of(Database::open(dir_.file("restored")).snapshot()), contents_of(a().db.snapshot()));
+}
+
 TEST_F(Nodes, AnIncrementTakesNoTokenForAPositionBeforeItsSession) {
   start_lagging();
   put_rows(a().db, "t", numbered_rows(200, 100));
