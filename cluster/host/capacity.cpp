@@ -1,6 +1,6 @@
 #include "host/capacity.h"
 
-#include "checkpoint/room.h"
+#include "checkpoint/quorum_room.h"
 
 namespace wharf::cluster {
 namespace {

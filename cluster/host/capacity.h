@@ -1,4 +1,4 @@
-// Keeps a quorum's database from outgrowing the disks of most voters. See checkpoint/room.h.
+// Keeps a quorum's database from outgrowing the disks of most voters. See checkpoint/quorum_room.h.
 #pragma once
 
 #include "host/real_engine.h"

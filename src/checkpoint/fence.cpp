@@ -1,7 +1,7 @@
 #include "checkpoint/fence.h"
 
 #include "base/hooks.h"
-#include "checkpoint/room.h"
+#include "checkpoint/doubtful_blocks.h"
 #include "log/root_ref.h"
 #include "shared/period.h"
 

@@ -7,6 +7,7 @@
 
 #include "base/hooks.h"
 #include "base/scope_exit.h"
+#include "checkpoint/headroom.h"
 #include "checkpoint/load.h"
 #include "checkpoint/room.h"
 

@@ -50,7 +50,7 @@ class Packer {
   // handles it is left to the last close.
   void shorten();
 
-  // For a log that lacks disk space: gives up the file's spare (checkpoint/room.h). False if there was none.
+  // For a log that lacks disk space: gives up the file's spare (checkpoint/headroom.h). False if there was none.
   bool lend_spare();
 
  private:

@@ -1,40 +1,22 @@
 #include "checkpoint/room.h"
 
 #include <algorithm>
-#include <bit>
 #include <set>
 #include <utility>
 
 #include "base/hooks.h"
+#include "checkpoint/doubtful_blocks.h"
+#include "checkpoint/headroom.h"
 #include "checkpoint/load.h"
-#include "files/file_header.h"
-#include "files/marks.h"
-#include "shared/node.h"
-#include "store/root_writer.h"
+#include "checkpoint/quorum_room.h"
+#include "checkpoint/reserve.h"
 
 namespace wharf {
 namespace {
 
-constexpr uint32_t paused_writers = 3;                   // each may hold an extent of the reserve
-constexpr uint32_t reserve_share = 64;                   // of the groups, up to a zone
-constexpr uint32_t growth_share = 64;                    // of the file, up to a zone
-constexpr uint32_t recent_growth_share = 4;              // or of what it has grown by in this session
-constexpr platform::Nanos slow_sync = platform::second;  // after which it grows by a zone
+constexpr uint32_t growth_share = 64;        // of the file, up to a zone
+constexpr uint32_t recent_growth_share = 4;  // or of what it has grown by in this session
 constexpr uint64_t unused_segments_max = 2;
-constexpr uint64_t roomy_disk_bytes = 16 << 20;
-constexpr uint64_t unshared_bytes_max = 128 << 20;  // a commit waits for the copy, and so do reads
-constexpr uint64_t bytes_for_a_name = 512 << 10;    // left free for the rename of a new file
-constexpr uint64_t standbys_segments = 6;           // whole ones, which its log may be unable to give back
-constexpr uint64_t overhead_share = 16;  // of new blocks: for maps, sheets, the reserve, and growing ahead
-
-uint32_t groups_below(const Grid& grid, PageId page_limit) {
-  return grid.group_of(page_limit - 1) + 1;
-}
-
-// A late caller can raise what is covered past what a compaction has left wanted.
-PageId pages_covered(const RoomState& room) {
-  return std::min(room.pages_covered.load(), room.pages_wanted.load());
-}
 
 // Whether that page and all below it have room, in gaps too.
 bool is_covered(const Region& region, PageId id) {
@@ -50,18 +32,6 @@ bool is_short(const RoomState& room) {
          room.pages_wanted.load() > room.pages_covered.load();
 }
 
-// A group that has been begun has its room on every host, unless the database is smaller than that. An erase may have as much
-// more as a full standby can take from its reserve.
-bool is_past_quorums_room(const Region& region, PageId id, bool is_for_erase = false) {
-  const uint64_t pages_max = region->node.quorum_pages_max.get();
-  if (pages_max == 0 || id < pages_max || !awaits_relay(region)) return false;
-  const Grid grid = grid_of(region);
-  if (is_for_erase && id - pages_max < std::min<uint64_t>(pages_max, grid.first_page(paused_writers - 1)))
-    return false;
-  const PageId wanted = region->checkpoint.room.pages_wanted.load();
-  return wanted < grid.group_pages ? id >= wanted : grid.group_of(id) >= groups_below(grid, wanted);
-}
-
 // Runs `allocate`, which makes room for all that is wanted.
 void cover(RoomState& room, const std::function<void()>& allocate) {
   const PageId pages = room.pages_wanted.load();
@@ -69,47 +39,6 @@ void cover(RoomState& room, const std::function<void()>& allocate) {
   allocate();
   room.groups_covered.raise(groups);
   room.pages_covered.raise(pages);
-}
-
-uint32_t tight_groups(const Grid& grid, uint32_t groups) {
-  return std::clamp(groups / reserve_share, 1U, grid.zone_groups);
-}
-
-Extent doubtful_blocks(const Region& region) {
-  return Extent::unpack(region->checkpoint.doubt.load().value);
-}
-
-bool is_truncate(Extent blocks) {
-  return blocks.end() == UINT32_MAX;
-}
-
-bool is_announced(const Region& region, Extent blocks) {
-  return region.count_live(&Slot::pages, [&](uint64_t announced) { return announced == blocks.pack(); }) != 0;
-}
-
-// A group's share of its map is less than a block. However much is `lent`, a tight piece of one group still has room.
-uint64_t blocks_needed(const Grid& grid, uint32_t full_images, uint64_t end, uint32_t groups,
-                       PageId page_limit, uint64_t lent = 0) {
-  const uint64_t image = std::min(page_limit, grid.group_pages);
-  const uint32_t tight = tight_groups(grid, groups);
-  const uint64_t stored = end + (groups - std::min(groups, full_images)) * (image + 1);
-  const uint64_t sheets = sheet_blocks_max(grid, groups_below(grid, page_limit), stored, tight);
-  const uint64_t least = 2 * image + sheets;  // sheets may split one hole that an image needed
-  const uint64_t more = (tight - 1) * image + paused_writers * std::max(image, sheets);
-  return stored + least + more - std::min(more, lent);
-}
-
-// Nothing may grow until the reserve is whole again.
-enum class Reserve { less_what_is_lent, whole };
-
-// An image is counted only after the end that covers it, so reading them in this order cannot ask for too little.
-uint64_t blocks_needed(const Region& region, Reserve reserve = Reserve::less_what_is_lent) {
-  const RoomState& room = region->checkpoint.room;
-  const uint32_t full_images = room.full_images.load();
-  const uint64_t end = room.end.load();
-  const uint32_t groups = room.groups_wanted.load();
-  return blocks_needed(grid_of(region), full_images, end, groups, room.pages_wanted.load(),
-                       reserve == Reserve::whole ? 0 : room.reserve_lent.get());
 }
 
 // The doubt is read after what is wanted, and a compaction does the reverse. Going around it may waste an image's room.
@@ -130,26 +59,6 @@ uint64_t growth_step(const Region& region, uint64_t blocks) {
   // Commits get no further ahead of their checkpoints than about this.
   const uint64_t window = grid.blocks_for(region.header().checkpoint_bytes);
   return std::min(std::max(blocks / growth_share, std::min(grown / recent_growth_share, window)), zone);
-}
-
-// False if it was no higher.
-template <class Word>
-bool lower(Atomic<Word>& word, Word value) {
-  for (Word seen; (seen = word.load()) > value;) {
-    if (word.compare_exchange(seen, value)) return true;
-  }
-  return false;
-}
-
-// Through the reader, so that the writers still hear of a failed write of theirs. One may be reported here, and is
-// then theirs to answer: the first opener has stored all that the file held before (store_whole_file).
-void sync_allocation(const Region& region, const FileSet& files) {
-  // As a rule the last session left the reserve allocated, and the in-use mark has synced that.
-  if (space_digest(files.main()) == region->marks.synced_space.load() && region->checkpoint.doubt.key() == 0)
-    return reached("room.was_allocated");
-  const platform::Nanos began = platform::now();
-  if (!succeeds([&] { files.main_reader().sync(); })) files.main_reader().sync();
-  region->checkpoint.room.growth_is_slow.set(platform::now() - began >= slow_sync ? 1 : 0);
 }
 
 // By fallocate, which never shortens the file: a late call that set the length could cut off a successor's
@@ -221,33 +130,7 @@ std::set<uint32_t> new_groups(const Grid& grid, std::span<const PageId> created,
   return groups;
 }
 
-// Up to an image's worth more is for the file system's own records, and for the page or two that an erase can add.
-uint64_t spare_bytes_for(uint32_t page_bytes, uint32_t segment_bytes, PageId pages) {
-  const Grid grid(page_bytes, segment_bytes);
-  return grid.offset_of_block(grid.blocks_for(least_log_bytes(page_bytes, segment_bytes, pages)) +
-                              std::min(pages + grid.group_pages / 2, grid.group_pages));
-}
-
 }  // namespace
-
-// A call that fails may keep what it got, and so leave no room for the file's name.
-uint64_t allocate_first_reserve(const platform::File& file) {
-  uint64_t full_size = 0;
-  file.errors().attempt("checkpoint.reserve", [&] {
-    const FileHeader header = read_file_header(file).value();
-    const Grid grid(header.identity.page_bytes, header.identity.segment_bytes);
-    const Root root = read_root(file, grid, header.closed.root).value();
-    const uint64_t bytes =
-        grid.offset_of_block(
-            blocks_needed(grid, root.full_images, root.end, root.used_groups, root.page_limit) - root.end) +
-        spare_bytes_for(grid.page_bytes, header.identity.segment_bytes,
-                        std::min<uint64_t>(root.page_limit, uint64_t{root.used_groups} * grid.group_pages));
-    full_size = grid.offset_of_block(root.end) + bytes;
-    const uint64_t room = std::max(file.disk_room(), bytes_for_a_name) - bytes_for_a_name;
-    if (room >= bytes / 2) file.allocate(grid.offset_of_block(root.end), std::min(room, bytes));
-  });
-  return full_size;
-}
 
 // Nothing past the root's end is taken for allocated; see restore_reserve.
 void recover_room(const Region& region, const platform::File& file, const Root& root) {
@@ -267,15 +150,6 @@ void recover_room(const Region& region, const platform::File& file, const Root& 
   room.blocks_at_start.set(std::min(file_blocks, blocks_needed(region)));
 }
 
-void count_on_spare(const Region& region, const FileSet& files) {
-  const platform::FileStatus status = files.main().status();
-  const uint64_t needed =
-      grid_of(region).offset_of_block(blocks_needed(region)) +
-      least_log_bytes(region.page_bytes(), region.header().segment_bytes, stored_pages(region));
-  if (std::min(status.size, status.allocated) >= needed && files.main().disk_room() >= roomy_disk_bytes)
-    region->segments.has_spare.set(1);
-}
-
 bool should_empty(const Log& log) {
   const Region& region = log.region();
   try {
@@ -289,68 +163,6 @@ bool should_empty(const Log& log) {
   uint64_t used = 0;
   for (const Span& span : spans) used += offset_of(span.end);
   return spans.size() * segment_bytes - used > std::max(used, unused_segments_max * segment_bytes);
-}
-
-uint64_t spare_bytes(const Region& region) {
-  return spare_bytes_for(region.page_bytes(), region.header().segment_bytes, stored_pages(region));
-}
-
-platform::ByteRange spare_range(const Region& region, const FileSet& files) {
-  return {std::min(grid_of(region).offset_of_block(blocks_needed(region)), files.main().status().size),
-          spare_bytes(region)};
-}
-
-void allocate_spare(const platform::File& file, platform::ByteRange range) {
-  for (uint64_t at = range.offset, step = range.size; at < range.end() && step >= cache_page_bytes;) {
-    const uint64_t bytes = std::min(step, range.end() - at);
-    if (caught([&] { file.allocate(at, bytes); }, Errc::no_space)) {
-      step = std::bit_floor(bytes - 1);
-    } else {
-      at += bytes;
-    }
-  }
-}
-
-platform::ByteRange lend_spare_for_names(const platform::File& file, const FileHeader& header) {
-  const Grid grid(header.identity.page_bytes, header.identity.segment_bytes);
-  const std::optional<Root> root = read_root(file, grid, header.closed.root);
-  if (!root) return {};
-  const platform::FileStatus before = file.status();
-  const uint64_t least = grid.offset_of_block(root->end);
-  platform::ByteRange lent{before.size, 0};
-  file.errors().attempt("checkpoint.give_back", [&] {
-    // The file may end with a hole, since a spare is put back as low as it can lie.
-    while (lent.size < bytes_for_a_name && lent.offset > least) {
-      lent.offset -= std::min(lent.offset - least, bytes_for_a_name - lent.size);
-      file.discard(lent.offset, before.size - lent.offset);
-      lent.size = before.allocated - std::min(before.allocated, file.status().allocated);
-    }
-    file.sync();
-  });
-  return lent;
-}
-
-void restore_spare(const Region& region, const FileSet& files) {
-  region.errors().attempt("checkpoint.reserve", [&] {
-    allocate_spare(files.main(), spare_range(region, files));
-    sync_allocation(region, files);
-  });
-}
-
-// The last session's closer may be late, and put the spare back after this one has taken it.
-bool has_spare(const Region& region, const FileSet& files) {
-  const platform::FileStatus status = files.main().status();
-  const bool is_lent = region->checkpoint.room.spare_is_lent.get() != 0;
-  return spare_range(region, files).offset <
-         (is_lent ? std::min(status.size, status.allocated) : status.size);
-}
-
-// The free blocks that tight pieces have left below the end make up for it.
-void complete_spare(const Region& region, const FileSet& files) {
-  const uint64_t bytes = files.main().status().allocated + files.side().log().status().allocated;
-  const uint64_t wanted =
-      blocks_needed(region, Reserve::whole) + grid_of(region).blocks_for(spare_bytes(region));
-  region->checkpoint.room.reserve_lent.set(wanted - std::min(wanted, bytes / region.page_bytes()));
 }
 
 // A commit may have gone by the words as they were. After the fence it is either in the page count, or starts
@@ -379,48 +191,6 @@ uint64_t blocks_to_keep(const Region& region, const Root& root) {
   return std::max<uint64_t>(root.end, blocks_needed(region));
 }
 
-// A doubt that could not be settled must not keep a full disk from getting space back. Its blocks are left to the next
-// allocation.
-bool try_give_up(const Region& region, Extent blocks) {
-  Atomic<uint64_t>& allocated = region->checkpoint.room.blocks_allocated;
-  const Pair last = region->checkpoint.doubt.load();
-  if (const Extent doubt = Extent::unpack(last.value); doubt.count != 0) {
-    if (doubt != blocks && is_announced(region, doubt)) return false;
-    lower<uint64_t>(allocated, doubt.first);
-  }
-  if (!region->checkpoint.doubt.compare_exchange(last, {last.key + 1, blocks.pack()})) return false;
-  return blocks_needed(region) <= blocks.first;
-}
-
-Extent settle_doubt(const Region& region, const FileSet& files) {
-  const Pair seen = region->checkpoint.doubt.load();
-  const Extent doubt = Extent::unpack(seen.value);
-  if (doubt.count == 0 || is_announced(region, doubt)) return doubt;
-  reached("room.settles_doubt");
-  Atomic<uint64_t>& allocated = region->checkpoint.room.blocks_allocated;
-  const auto clear = [&] {
-    region->checkpoint.doubt.compare_exchange(seen, {seen.key + 1, Extent{doubt.first, 0}.pack()});
-  };
-  if (is_truncate(doubt) || blocks_needed(region) <= doubt.first) {
-    lower<uint64_t>(allocated, doubt.first);
-    clear();
-    lower<uint64_t>(allocated, doubt.first);  // for a grower that came between the two
-  } else {
-    region.errors().attempt("checkpoint.reserve", [&] {
-      const Grid grid = grid_of(region);
-      files.main().allocate(grid.offset_of_block(doubt.first), grid.offset_of_block(doubt.count));
-      sync_allocation(region, files);
-      clear();
-    });
-  }
-  return doubtful_blocks(region);
-}
-
-bool is_being_shortened(const Region& region) {
-  return region.count_live(&Slot::pages,
-                           [](uint64_t announced) { return is_truncate(Extent::unpack(announced)); }) != 0;
-}
-
 bool has_reserve(const Region& region) {
   return region->checkpoint.room.blocks_allocated.load() >= blocks_to_allocate(region);
 }
@@ -432,40 +202,6 @@ void restore_reserve(const Region& region, const FileSet& files) {
     region.errors().attempt("checkpoint.reserve", [&] { fill_holes(region, files.main()); });
     allocate_after_log(region, files, blocks_to_allocate(region));
   });
-}
-
-void unshare_blocks(const Region& region, const FileSet& files) {
-  region.errors().attempt("checkpoint.reserve", [&] {
-    const uint64_t bytes = std::min(files.main().status().size, spare_range(region, files).end());
-    if (bytes <= unshared_bytes_max && files.main().disk_room() >= bytes + roomy_disk_bytes)
-      files.main().unshare(bytes);
-  });
-}
-
-PageId pages_that_fit(const Region& region, const FileSet& files, PageId before) {
-  const uint64_t free = files.main().disk_room();
-  if (free == UINT64_MAX) return UINT32_MAX;
-  const Grid grid = grid_of(region);
-  const PageId covered = pages_covered(region->checkpoint.room);
-  const uint64_t log_bytes = files.side().log().status().allocated;
-  const uint64_t all = free + files.main().status().allocated + log_bytes;
-  const uint64_t segment = uint64_t{log_copies} * region.header().segment_bytes;
-  const uint64_t for_log = std::min(std::max(all / 2, log_bytes + segment), standbys_segments * segment);
-  const uint64_t taken =
-      grid.offset_of_block(blocks_needed(region, Reserve::whole)) + spare_bytes(region) + for_log;
-  const uint64_t blocks = (all - std::min(all, taken)) / grid.page_bytes;
-  if (blocks == 0) return std::min(covered, before);
-  // It is rounded, so that a busy disk seldom changes the answer.
-  const uint64_t step = std::max<uint64_t>(std::bit_floor(blocks / overhead_share), 1);
-  return std::min<uint64_t>(covered + (blocks - blocks / overhead_share) / step * step, UINT32_MAX);
-}
-
-void check_quorum_has_room(const Region& region, std::span<const PageId> created, bool is_for_erase) {
-  if (!created.empty() && is_past_quorums_room(region, std::ranges::max(created), is_for_erase)) {
-    fail<QuorumLacksSpace>(
-        Errc::no_space, region.path(),
-        "cannot grow, since too few of its quorum's hosts have room; free some disk space on them");
-  }
 }
 
 uint32_t pages_lacking_room(const Region& region, PageId id, const HasGroupOf& has_group_of) {

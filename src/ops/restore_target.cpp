@@ -4,7 +4,7 @@
 
 #include "attach/membership.h"
 #include "base/hooks.h"
-#include "checkpoint/room.h"
+#include "checkpoint/headroom.h"
 #include "files/file_match.h"
 #include "files/log_file.h"
 #include "files/side_files.h"

@@ -1,7 +1,7 @@
 #include "replica/copy_receiver.h"
 
 #include "base/hooks.h"
-#include "checkpoint/room.h"
+#include "checkpoint/headroom.h"
 #include "files/file_header.h"
 #include "platform/output.h"
 #include "replica/private_file.h"

@@ -13,6 +13,7 @@
 
 #include "attach/handover.h"
 #include "base/scope_exit.h"
+#include "checkpoint/headroom.h"
 #include "pager/pager.h"
 
 namespace wharf::test {

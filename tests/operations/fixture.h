@@ -19,7 +19,7 @@ Contents contents_of(Snapshot snapshot);
 Contents contents_of(const std::string& path, const Options& options = {.read_only = true});
 void put_rows(Database database, const std::string& table, const Rows& rows);
 void expect_sound(Database database);
-// A length of that database's main file, without what it keeps for its log (checkpoint/room.h).
+// A length of that database's main file, without what it keeps for its log (checkpoint/headroom.h).
 uint64_t less_spare(uint64_t file_bytes, const std::string& path);
 
 std::string read_file(const std::string& path);

@@ -5,6 +5,7 @@
 #include <deque>
 #include <fstream>
 
+#include "checkpoint/doubtful_blocks.h"
 #include "log/twin.h"
 #include "operations/fixture.h"
 #include "pager/pager.h"

@@ -1,12 +1,13 @@
 #include "legacy/format1/upgrade.h"
 
 #include "base/hooks.h"
-#include "checkpoint/room.h"
+#include "checkpoint/headroom.h"
 #include "files/file_header.h"
 #include "files/file_set.h"
 #include "files/pending_file.h"
 #include "legacy/format1/source.h"
 #include "legacy/leftovers.h"
+#include "shared/deadline.h"
 #include "store/whole_file.h"
 #include "tree/page_use.h"
 

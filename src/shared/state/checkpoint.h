@@ -47,7 +47,7 @@ struct alignas(128) CheckpointState {
   SweepState sweep;
   RoomState room;
   Counter purge_mark;  // a hint, from the holder of the fence; see checkpoint/retention.h
-  // Likewise these. The first is a count of its changes, and the blocks that are doubtful; see checkpoint/room.h. A
+  // Likewise these. The first is a count of its changes, and the blocks that are doubtful; see checkpoint/doubtful_blocks.h. A
   // compaction sets it, and anyone clears it.
   AtomicPair<> doubt;
   Counter shortening_wanted;  // a hint, from a compaction to the last closer

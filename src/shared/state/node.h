@@ -66,7 +66,7 @@ struct NodeState {
   Counter primary_heard_at;
   std::array<Counter, 32> primary_address;
 
-  // checkpoint/room.h. A hint, from the relay: how many pages enough of the other voters have room for. 0 if it does not know.
+  // checkpoint/quorum_room.h. A hint, from the relay: how many pages enough of the other voters have room for. 0 if it does not know.
   Counter quorum_pages_max;
 };
 
