@@ -17,20 +17,33 @@ void add_to_schema_counter(std::span<char> first_page, uint32_t amount) {
 
 }  // namespace
 
-void Caches::note_schema(const StoredFile& file) {
-  schema_ = {file.version().stamps.schema, file.schema_counter() + schema_lead_};
+void Caches::note_schema(const StoredFile& file, const Snapshot& view) {
+  schema_ = {file.version().stamps.schema, file.schema_counter() + schema_lead_,
+             header::is_editable(file.header()) ? Point{} : view.point()};
+}
+
+void Caches::fail_other_history() const {
+  throw Error(Errc::incompatible,
+              path_ +
+                  ": commits that this connection has seen were undone, and it may have their schema; "
+                  "close it, and open the database again");
 }
 
 // Each new schema is shown with a higher counter than the connection has seen.
-void Caches::note_lock(const StoredFile& file) {
+void Caches::note_lock(const StoredFile& file, Snapshot& view, Database& database) {
   if (file.size() == 0) {  // SQLite reads no header then, and counts from 0
     schema_lead_ = 0;
     return;
   }
-  if (schema_ && schema_->stamp != file.version().stamps.schema &&
-      file.schema_counter() + schema_lead_ <= schema_->shown_counter)
-    schema_lead_ = schema_->shown_counter + 1 - file.schema_counter();
-  note_schema(file);
+  if (schema_ && schema_->stamp != file.version().stamps.schema) {
+    if (!header::is_readable(file.header())) {
+      if (schema_->seen_at == Point{} || !database.holds(schema_->seen_at)) fail_other_history();
+    } else if (file.schema_counter() + schema_lead_ <= schema_->shown_counter) {
+      schema_lead_ = schema_->shown_counter + 1 - file.schema_counter();
+    }
+  }
+  if (schema_lead_ != 0 && !header::is_editable(file.header())) fail_other_history();
+  note_schema(file, view);
 }
 
 // After each lock but its first, SQLite reads the counters before any page.
@@ -49,13 +62,14 @@ Bytes Caches::to_store(uint64_t offset, Bytes written) {
   // The stored header never says WAL, and SQLite must not keep one that does.
   if (written[header::write_version_at] == header::wal_version) distrust_pages();
   if (schema_lead_ == 0) return written;
+  if (!header::is_editable(written)) fail_other_history();
   add_to_schema_counter(first_page_.assign(written), -schema_lead_);
   return first_page_;
 }
 
-void Caches::note_commit(const StoredFile& file) {
+void Caches::note_commit(const StoredFile& file, const Snapshot& view) {
   if (pages_) pages_ = file.version();
-  note_schema(file);
+  note_schema(file, view);
 }
 
 }  // namespace wharf::sqlite

@@ -29,6 +29,7 @@ MainFile::MainFile(const char* path, int flags)
       read_only_((flags & SQLITE_OPEN_READONLY) != 0),
       handle_(path, read_only_, (flags & SQLITE_OPEN_CREATE) != 0),
       file_(path_),
+      caches_(path_),
       modes_(path) {
   const bool never_locks = sqlite3_uri_boolean(path, "immutable", 0) != 0;
   if (never_locks) file_.open(snapshot_.emplace(take_snapshot()));
@@ -103,6 +104,8 @@ int MainFile::write(Bytes bytes, uint64_t offset) {
 }
 
 int MainFile::truncate(uint64_t size) {
+  // See commit_beside_other_files. SQLite goes by the header, so the pages that stay are only unused.
+  if (!writer_ && !header::is_readable(file_.header())) return SQLITE_OK;
   file_.truncate(writer(), size);
   return SQLITE_OK;
 }
@@ -130,9 +133,13 @@ int MainFile::begin() {
   ClusterWait wait(handle_.database(), busy_handler_);
   const int code = guarded(SQLITE_IOERR_LOCK, [&] {
     if (!try_take_turn(wait) && !snapshot_) begin_reading();
-    caches_.note_lock(file_);
+    caches_.note_lock(file_, writer_ ? *writer_ : snapshot_.value(), handle_.database());
     return SQLITE_OK;
   });
+  if (code != SQLITE_OK) {
+    take_writer();
+    snapshot_.reset();
+  }
   if (code == SQLITE_BUSY) wait.charge();
   return code;
 }
@@ -273,7 +280,7 @@ int MainFile::commit() {
     Transaction ending = take_writer().value();
     file_.prepare_commit(ending);
     snapshot_ = ending.commit_and_read();
-    caches_.note_commit(file_);
+    caches_.note_commit(file_, *snapshot_);
     return SQLITE_OK;
   });
   if (code != SQLITE_OK) caches_.distrust_pages();

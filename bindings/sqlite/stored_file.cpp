@@ -34,9 +34,18 @@ uint32_t stamp_other_than(uint32_t last) {
 
 // A header that says WAL, as one that is copied in may, would have SQLite open a log of its own.
 void StoredFile::Head::set_header(uint64_t offset, Bytes bytes) {
-  bytes.copy(&header.at(offset), header.size() - offset);
-  std::replace(&header[header::write_version_at], &header[header::write_version_at + 2], header::wal_version,
-               char{1});
+  auto changed = header;
+  bytes.copy(&changed.at(offset), changed.size() - offset);
+  const std::span versions = std::span(changed).subspan(header::write_version_at, 2);
+  if (header::is_readable(changed) && std::ranges::count(versions, header::wal_version) != 0) {
+    if (!header::is_editable(changed))
+      throw Error(
+          Errc::invalid_argument,
+          "the SQLite file to be copied is in WAL mode, and its pages have reserved bytes, which may be "
+          "checksums; set journal_mode=DELETE on it first");
+    std::ranges::replace(versions, header::wal_version, char{1});
+  }
+  header = changed;
 }
 
 void StoredFile::fail_foreign_row() const {
@@ -59,6 +68,7 @@ void StoredFile::open(Snapshot& view) {
 }
 
 uint64_t StoredFile::size_in_header() const {
+  if (!header::is_readable(header())) return size();
   const uint64_t page_bytes = header::number(head_.header, header::page_size_at, 2);
   return header::number(head_.header, header::page_count_at) * (page_bytes == 1 ? 65'536 : page_bytes);
 }

@@ -37,7 +37,8 @@ class StoredFile {
     return {table_, head_.stamps, header::number(head_.header, header::change_counter_at)};
   }
   uint32_t schema_counter() const { return header::number(head_.header, header::schema_counter_at); }
-  uint64_t size_in_header() const;
+  std::span<const char> header() const { return head_.header; }
+  uint64_t size_in_header() const;  // the present size, if the header is encrypted
 
   void read(Snapshot& view, uint64_t offset, std::span<char> out) const;  // zeros past the end
 
