@@ -7,6 +7,8 @@
 namespace wharf::sqlite {
 namespace {
 
+// Programs delete a file that is called SQLITE_CORRUPT or SQLITE_NOTADB, so neither is ever given. What the engine refuses
+// may be sound, as beside another's log or in a sandbox, or may be salvaged.
 int code_for(Errc cause, int io_error) {
   switch (cause) {
     case Errc::busy:
@@ -16,12 +18,10 @@ int code_for(Errc cause, int io_error) {
     case Errc::limit_exceeded:
       return SQLITE_FULL;
     case Errc::corrupt:
-      return SQLITE_CORRUPT;
+      return io_error == SQLITE_CANTOPEN ? io_error : SQLITE_IOERR_DATA;
     case Errc::read_only:
     case Errc::not_primary:
       return SQLITE_READONLY;
-    case Errc::incompatible:
-      return SQLITE_NOTADB;
     case Errc::outcome_unknown:
       return SQLITE_IOERR_FSYNC;
     default:

@@ -19,22 +19,23 @@ namespace wharf::sqlite {
 namespace {
 
 constexpr int sqlite_version_min = 3'039'000;  // for sqlite3_db_name
-constexpr auto sqlite_magic = std::to_array("SQLite format 3");
 
 sqlite3_vfs* system_vfs;
 sqlite3_vfs wharf_vfs;
 
 // It reads through SQLite, since closing a descriptor of our own would drop the locks of this process's connections.
-bool is_sqlite_file(const char* path, sqlite3_file* file) {
+// An encrypted SQLite file has no mark to go by, so this is true of any file that is not Wharf's.
+bool may_be_sqlite_file(const char* path, sqlite3_file* file) {
   if (access(path, R_OK) != 0) return false;
-  std::array<char, sqlite_magic.size()> start{};
-  const bool was_read =
-      system_vfs->xOpen(system_vfs, path, file, SQLITE_OPEN_MAIN_DB | SQLITE_OPEN_READONLY | SQLITE_OPEN_URI,
-                        nullptr) == SQLITE_OK &&
-      file->pMethods->xRead(file, start.data(), start.size(), 0) == SQLITE_OK;
+  sqlite3_int64 size = 0;
+  std::array<char, 16> start{};
+  int code = system_vfs->xOpen(system_vfs, path, file,
+                               SQLITE_OPEN_MAIN_DB | SQLITE_OPEN_READONLY | SQLITE_OPEN_URI, nullptr);
+  if (code == SQLITE_OK) code = file->pMethods->xFileSize(file, &size);
+  if (code == SQLITE_OK) code = file->pMethods->xRead(file, start.data(), start.size(), 0);
   if (file->pMethods != nullptr) file->pMethods->xClose(file);
   file->pMethods = nullptr;
-  return was_read && start == sqlite_magic;
+  return (code == SQLITE_OK || code == SQLITE_IOERR_SHORT_READ) && !may_be_database(size, start);
 }
 
 // SQLite gives a new file at most the mode 644, or that of the file which modeof= names. Wharf keeps an empty file's rights.
@@ -47,10 +48,12 @@ int create_empty(const char* path, sqlite3_file* file, int flags) {
 
 // As the default VFS it meets every database of the program and its libraries, so it leaves SQLite's files to SQLite.
 int open_database(const char* path, sqlite3_file* file, int flags, int* granted) {
-  if (is_sqlite_file(path, file)) {
+  if (may_be_sqlite_file(path, file)) {
     if (sqlite3_vfs_find(nullptr) == &wharf_vfs && sqlite3_uri_parameter(path, "vfs") == nullptr)
       return system_vfs->xOpen(system_vfs, path, file, flags, granted);
-    throw Error(Errc::incompatible, std::string(path) + ": is a SQLite file; convert it with `wharf import`");
+    throw Error(Errc::incompatible,
+                std::string(path) +
+                    ": is not a Wharf database; if it is a SQLite file, convert it with `wharf import`");
   }
   if (sqlite3_uri_boolean(path, "nolock", 0) != 0)
     throw Error(Errc::invalid_argument,

@@ -2,6 +2,7 @@
 
 #include "api/running_body.h"
 #include "api/state.h"
+#include "files/file_header.h"
 #include "files/quorum_file.h"
 #include "files/sqlite_neighbours.h"
 #include "platform/process.h"
@@ -17,6 +18,10 @@ bool should_create_database(const std::filesystem::path& path) {
   const platform::Path resolved = platform::resolve_path(path.native());
   check_may_create(resolved);
   return !try_make_up_for_set_aside(resolved);
+}
+
+bool may_be_database(uint64_t file_bytes, const std::array<char, 16>& start) {
+  return may_be_database(file_bytes, ByteSpan(start));
 }
 
 // Even a local snapshot may wait for the cluster's word on the host's last commits.

@@ -1,6 +1,8 @@
 // What the bindings need beyond the public headers. The shared library does not export it, so it is no part of the ABI.
 #pragma once
 
+#include <array>
+
 #include "wharf/wharf.h"
 
 namespace wharf {
@@ -11,6 +13,10 @@ void check_interrupted(Database& database);
 // For a binding that has found no file, and would make the empty one itself. Errc::not_found if that name has no database, and
 // belongs to a cluster. False if this has made it, with the rights of one that was set aside (files/sqlite_neighbours.h).
 [[nodiscard]] bool should_create_database(const std::filesystem::path& path);
+
+// For a binding that reads a file by its own means: whether that is a database or may be becoming one. Take its size, and
+// then its first bytes, with zeros past the end.
+bool may_be_database(uint64_t file_bytes, const std::array<char, 16>& start);
 
 // For an open, which shows no row. The first needs no other host, and the second is that if the handle has local reads.
 Snapshot snapshot_needing_no_host(Database& database);

@@ -374,5 +374,42 @@ TEST_F(Neighbours, ANewDatabaseHasTheModeThatSqliteGives) {
   EXPECT_EQ(fs::status(dir_.file("like")).permissions(), fs::perms(0600));
 }
 
+int code_of_open(const std::string& path) {
+  try {
+    return code_of(SqlConnection(path), "select sum(n) from t");
+  } catch (const SqlError& error) {
+    return error.code;
+  }
+}
+
+// Programs delete a file on SQLITE_NOTADB or SQLITE_CORRUPT.
+TEST_F(Neighbours, AFileThatCannotBeOpenedHereIsNotCalledDamaged) {
+  const SqlConnection live = connect();
+  live.run("update t set n = 1");
+  fs::create_hard_link(dir_.file(), dir_.file("link"));
+  EXPECT_EQ(code_of_open(dir_.file("link")), SQLITE_CANTOPEN);
+  fs::copy_file(dir_.file(), dir_.file("without-log"));
+  EXPECT_EQ(code_of_open(dir_.file("without-log")), SQLITE_CANTOPEN);
+}
+
+TEST_F(Neighbours, AFileThatCanBeSalvagedIsNotCalledDamaged) {
+  std::fstream(dir_.file()).seekp(70) << "damage";
+  EXPECT_EQ(code_of_open(dir_.file()), SQLITE_CANTOPEN);
+}
+
+TEST_F(Neighbours, TheDefaultVfsLeavesEveryFileThatIsNotWharfsToSqlite) {
+  std::ofstream(dir_.file("encrypted")) << std::string(4096, '\x97');
+  std::ofstream(dir_.file("half-made")) << std::string(512, '\0');
+  sqlite3_vfs_register(sqlite3_vfs_find("wharf"), 1);
+  for (const auto& [name, vfs] : {std::pair("encrypted", "unix"), std::pair("half-made", "wharf")}) {
+    char* found = nullptr;
+    EXPECT_NO_THROW(sqlite3_file_control(SqlConnection(dir_.file(name)).get(), "main", SQLITE_FCNTL_VFSNAME,
+                                         static_cast<void*>(&found)));
+    EXPECT_STREQ(found, vfs);
+    sqlite3_free(found);
+  }
+  sqlite3_vfs_register(sqlite3_vfs_find("unix"), 1);
+}
+
 }  // namespace
 }  // namespace wharf::test

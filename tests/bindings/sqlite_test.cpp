@@ -156,8 +156,8 @@ TEST_F(Sql, WaysToOpenAreObeyedOrRefused) {
   };
   SqlConnection(dir_.file("plain"), "unix").run("create table t(n)");
   std::ofstream(dir_.file("text")) << std::string(9000, 'x');
-  EXPECT_THAT([&] { return SqlConnection(dir_.file("plain")); }, refusal(SQLITE_NOTADB));
-  EXPECT_THAT([&] { return SqlConnection(dir_.file("text")); }, refusal(SQLITE_NOTADB));
+  EXPECT_THAT([&] { return SqlConnection(dir_.file("plain")); }, refusal(SQLITE_CANTOPEN));
+  EXPECT_THAT([&] { return SqlConnection(dir_.file("text")); }, refusal(SQLITE_CANTOPEN));
   EXPECT_THAT([&] { return SqlConnection("file:" + dir_.file("absent?mode=rw")); }, refusal(SQLITE_CANTOPEN));
   EXPECT_THAT([&] { return SqlConnection("file:" + dir_.file() + "?nolock=1"); }, refusal(SQLITE_CANTOPEN));
   for (const char* way : {"?mode=ro", "?immutable=1"}) {
@@ -185,7 +185,7 @@ TEST_F(Sql, RowsThatItDidNotWriteAreRefused) {
   const SqlConnection sql = connect();
   const Table pages = database.table("sqlite.pages");
   database.update([&](Transaction& writer) { writer.erase(pages, ""); });
-  EXPECT_EQ(code_of(sql, "create table u(n)"), SQLITE_NOTADB);
+  EXPECT_EQ(code_of(sql, "create table u(n)"), SQLITE_IOERR_LOCK);
 }
 
 }  // namespace
