@@ -9,6 +9,13 @@
 namespace wharf {
 
 inline constexpr uint32_t node_feature = 1;  // in an opening, and in the closed mark
+// In an opening and in either mark, while the database is a cluster's member. It keeps out releases before 0.8, which would answer
+// and commit before the relay had opened the session.
+inline constexpr uint32_t member_feature = 2;
+
+inline uint32_t member_flag(NodeSettings settings) {
+  return settings.is_member() ? member_feature : 0;
+}
 
 struct NodeRecord {
   // Of the last commit (replica/replica.h). During a rewrite these are instead the position after which the log is being

@@ -93,8 +93,12 @@ Replica::Replica(Pager& pager, bool is_spare, BeforeGivingUp before_giving_up)
   Parts& parts = *parts_;
   if (is_spare) return;
   parts.recorder.become_node({});
-  if (!node_settings(parts.region).is_member())
-    parts.recorder.change_durably([](NodeRecord& node) { node.settings.flags &= ~NodeSettings::has_left; });
+  if (!node_settings(parts.region).is_member()) {  // an opening, since only that has member_feature
+    parts.recorder.open_generation([](NodeStep& step) {
+      uint32_t& flags = step.trailer.node.settings.flags;
+      flags = (flags & ~NodeSettings::has_left) | NodeSettings::releases;
+    });
+  }
   const std::optional<Error> error = caught([&] { parts.finish_what_was_begun(); }, Errc::busy);
   if (error && !is_copying()) throw Error(*error);
   if (error) pager.errors().record("replica.undo", error->what());

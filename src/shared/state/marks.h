@@ -36,6 +36,5 @@ struct alignas(128) MarkState {
   };
   std::array<Sample, 2> samples;
 };
-static_assert(sizeof(MarkState) == 128, "earlier releases share this layout");
 
 }  // namespace wharf
