@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <filesystem>
-#include <set>
+#include <sstream>
+
+#include "platform/environment.h"
 
 namespace wharf {
 
@@ -12,10 +14,12 @@ using platform::Path;
 
 namespace {
 
+constexpr const char* quorum_variable = "WHARF_REQUIRE_QUORUM";
 constexpr const char* of_quorum = "quorum";
 constexpr const char* of_any_host = "host";
 constexpr const char* of_epoch = "epoch";
-constexpr const char* last_resort = "/var/tmp/";  // where a mark also holds its database's path
+constexpr const char* last_resort =
+    "/var/tmp/";  // where a mark also holds its database's path, for whoever tidies up
 
 // The places for a mark outside the database's folder. The first goes by the folder's own name, so that it holds however the
 // directory around that is mounted or moved. The others are the machine's, and so outlast the database's whole volume.
@@ -104,40 +108,6 @@ bool has_hosts_mark(const Path& main, const File* file) {
                              [&](const Path& place) { return read_id(place, main, file).has_value(); });
 }
 
-bool has_vanished(const Path& main) {
-  const auto is_there = [](const Path& path) { return platform::size_of(path).value_or(0) != 0; };
-  return !is_there(main) && !is_there(quorum_file_path(main)) && !is_claimed_by_relay(main) &&
-         !is_there(outer_places(main).front()) && !is_there(outer_places(main, of_any_host).front());
-}
-
-// The places of this user's hosts of that database.
-std::set<std::string> hosts_marked_beside(const Path& mark, uint64_t database_id) {
-  constexpr size_t mark_bytes_max = 8192;
-  const std::string start = pack(database_id) + "/";
-  std::set<std::string> hosts;
-  for (const Path& path : platform::neighbours_of(mark)) {
-    if (!path.name().starts_with(".wharf-")) continue;
-    const std::optional<File> file = File::open_found(path, Access::read);
-    if (!file || file->status().owner != platform::own_user()) continue;
-    std::string bytes(mark_bytes_max, '\0');
-    bytes.resize(file->read(0, bytes));
-    if (bytes.starts_with(start)) hosts.insert(bytes.substr(sizeof database_id));
-  }
-  return hosts;
-}
-
-// A trial runs several hosts on one machine. Once all their trees are gone, it was deleted, and no volume was lost.
-void forget_deleted_cluster(const Path& main) {
-  for (const char* kind : {of_quorum, of_any_host}) {
-    const std::vector<Path> places = outer_places(main, kind);
-    const std::optional<uint64_t> id = places.empty() ? std::nullopt : read_id(places.back(), main, nullptr);
-    if (!id) continue;
-    const std::set<std::string> hosts = hosts_marked_beside(places.back(), *id);
-    if (hosts.size() < 2 || !std::ranges::all_of(hosts, has_vanished)) continue;
-    for (const std::string& host : hosts) remove_outer_marks(host, nullptr);
-  }
-}
-
 std::string way_out(const Path& main) {
   std::string text = "If this host has left that cluster, delete";
   if (platform::size_of(quorum_file_path(main))) text += " " + quorum_file_path(main).text();
@@ -171,13 +141,26 @@ bool may_have_standbys(const Path& main, const File& file) {
 
 void check_may_create(const Path& main) {
   if (platform::size_of(main).value_or(0) != 0) return;
-  forget_deleted_cluster(main);
   if (read_quorum_file(main, nullptr))
     fail_in_quorums_place(Errc::not_found, main, "has no database until its relay has copied that");
   if (is_claimed_by_relay(main) || has_hosts_mark(main, nullptr)) {
     fail(Errc::not_found, main, "belongs to a cluster, and has no database until its relay has copied that. ",
          way_out(main));
   }
+  if (is_quorum_required(main)) fail_for_lack_of_quorum(Errc::not_found, main, "there is no database yet");
+}
+
+bool is_quorum_required(const Path& main) {
+  std::istringstream list(platform::environment_variable(quorum_variable));
+  for (std::string entry; std::getline(list, entry, ':');) {
+    if (entry == "1" || std::filesystem::path(entry).filename() == main.name()) return true;
+  }
+  return false;
+}
+
+void fail_for_lack_of_quorum(Errc code, const Path& main, std::string_view what) {
+  fail(code, main, quorum_variable, " says that this is a quorum's member, but ", what,
+       "; start wharf-relay, which brings it up to date");
 }
 
 std::optional<uint64_t> read_quorum_file(const Path& main, const File* file) {

@@ -26,6 +26,13 @@ bool may_have_standbys(const platform::Path& main, const platform::File& file);
 // Errc::not_found if that name has no database, and belongs to a cluster. An empty one would answer in the cluster's place.
 void check_may_create(const platform::Path& main);
 
+// A machine that is put back to before its quorum has no mark left. So the environment, which comes from outside its image, can
+// demand one: WHARF_REQUIRE_QUORUM lists the names of main files, with colons between them, or is 1 for all. It is off by default,
+// since a lone database must open. Turn it on wherever machines are restored from images (journal/quorum-stops.md).
+bool is_quorum_required(const platform::Path& main);
+// `what` completes "this is a quorum's member, but".
+[[noreturn]] void fail_for_lack_of_quorum(Errc code, const platform::Path& main, std::string_view what);
+
 // Stands for the id in a file that this user may not read. To pass over that file would let old files answer.
 constexpr uint64_t unreadable_id = 0;
 

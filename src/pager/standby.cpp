@@ -35,13 +35,13 @@ void await_members_files(const Pager& pager, bool is_relay) {
   if (needs_rounds(region)) return;
   const FileSet& files = pager.files();
   const std::optional<uint64_t> id = read_quorum_file(files.path(), &files.main());
-  if (!id) return;
-  if (*id == unreadable_id)
+  if (!id && !is_quorum_required(files.path())) return;
+  if (id == unreadable_id)
     fail_in_quorums_place(
         Errc::incompatible, files.path(),
         "holds files that are not that member's. This user cannot read its quorum file; give "
         "that the database's rights");
-  if (*id != region.header().database_id)
+  if (id && *id != region.header().database_id)
     fail_in_quorums_place(Errc::incompatible, files.path(),
                           "holds another database; move that to another name");
   for (const Deadline deadline = pager.deadline(); !is_relay && !needs_rounds(region);
@@ -49,6 +49,7 @@ void await_members_files(const Pager& pager, bool is_relay) {
     deadline.check_interrupted(pager.path(), "the relay");
     pager.log().catch_up();
     if (deadline.passed()) {
+      if (!id) fail_for_lack_of_quorum(Errc::busy, files.path(), "these files are in no quorum");
       fail_in_quorums_place(
           Errc::busy, files.path(),
           "holds files from before that quorum; start wharf-relay, which brings them up to date");
