@@ -2,6 +2,8 @@
 
 #include <thread>
 
+#include "api/state.h"
+#include "base/scope_exit.h"
 #include "files/quorum_file.h"
 #include "host/glance.h"
 #include "host/roll_call.h"
@@ -62,6 +64,12 @@ void check_nobody_is_elected(const Target& target, const Enrolment& enrolment) {
     throw Refused("the cluster can still elect a primary, and lose nothing; use `wharf cluster switch`");
 }
 
+// Such hosts may have a quorum, which etcd no longer shows, since they cannot read its record.
+void check_no_other_release_answers(const Target& target) {
+  text_of_answer(ask_relay(Home(target.database), order::may_seize, target.timeout)
+                     .text.value_or("-its relay did not answer"));
+}
+
 std::string promote_through_etcd(const Target& target, const Enrolment& enrolment) {
   const HostReport report = report_on(target, 0);
   if (report.relay != "running")
@@ -71,6 +79,7 @@ std::string promote_through_etcd(const Target& target, const Enrolment& enrolmen
   if (!has_database_at(target.database) || glance_at_member(target.database).is_half_copied)
     fail(Errc::invalid_argument, target.database.string(),
          "has no whole copy, so it cannot become the primary");
+  check_no_other_release_answers(target);
   check_nobody_is_elected(target, enrolment);
   seize(enrolment, glance_at_member(target.database).epoch);
   const std::string done = "This host is the cluster's only member now. ";
@@ -114,26 +123,56 @@ void check_is_last_member(const Record& record, const Name& name, const Glance& 
         "start its relay and run `wharf cluster promote` first");
 }
 
+// It is opened as a relay does it, since the environment may already demand the quorum that is to be founded.
+Database open_to_found(const Home& home, Time timeout) {
+  Location location(home.database().string());
+  location.is_for_relay = true;
+  Database database = Database::State::open(location, {.timeout = timeout});
+  if (glance_at(database).is_member) fail(Errc::invalid_argument, location.path, "is in a cluster already");
+  return database;
+}
+
+void check_may_found(const Home& home, const EtcdOptions& etcd, Time timeout) {
+  check_may_create(home.database().string());
+  std::string id = "new";  // which is no database's
+  if (has_database_at(home.database())) {
+    Database database = open_to_found(home, timeout);
+    id = glance_at(database).database;
+  }
+  if (etcd.endpoints.empty()) return;
+  Etcd client(etcd, id);
+  if (client.find())
+    throw Refused(
+        "etcd has a cluster for this database already. To join it, start wharf-relay with --etcd. If it "
+        "has ended, delete the key /wharf/" +
+        id);
+  client.check_takes_changes();
+}
+
 }  // namespace
 
-// The key comes first, since the command can be run again until the database has changed.
+// Whatever can be refused comes before the first change. A standby could not start beside a database that a failure had left.
 std::string init_cluster(const Target& target, const std::string& key_file, const EtcdOptions& etcd) {
   const std::string path = target.database;
   if (std::filesystem::exists(key_file))
     throw Refused(key_file +
                   " exists, and was left untouched; name a new file, or leave out --key-out to use that key");
   Home home(target.database);
-  Database database = Database::open(home.database(), {.timeout = target.timeout});
-  if (glance_at(database).is_member) fail(Errc::invalid_argument, path, "is in a cluster already");
+  check_may_found(home, etcd, target.timeout);
+  bool is_founding = false;
+  if (!key_file.empty()) create_key_file(key_file);
+  const ScopeExit undo([&]() noexcept {
+    if (is_founding) return;
+    std::error_code ignored;  // the first error is the one to report
+    if (!key_file.empty()) std::filesystem::remove(key_file, ignored);
+    if (home.is_new()) std::filesystem::remove(home.directory(), ignored);
+  });
   if (!home.try_lock()) fail(Errc::busy, path, "has a relay, or another command is at work on it");
+  Database database = open_to_found(home, target.timeout);
   const Enrolment enrolment{etcd, glance_at(database).database};
   std::optional<Etcd> client;
-  if (!etcd.endpoints.empty() && client.emplace(etcd, enrolment.database).find())
-    throw Refused(
-        "etcd has a cluster for this database already. To join it, start wharf-relay with --etcd. If it "
-        "has ended, delete the key /wharf/" +
-        enrolment.database);
-  if (!key_file.empty()) create_key_file(key_file);
+  if (!etcd.endpoints.empty()) client.emplace(etcd, enrolment.database);
+  is_founding = true;
   etcd.endpoints.empty() ? Enrolment::forget(home) : enrolment.write(home);
   forget_standbys(home);
   RealEngine engine(home.database(), home.directory());
@@ -144,6 +183,7 @@ std::string init_cluster(const Target& target, const std::string& key_file, cons
   note_founder(home, engine.last().epoch);
   engine.join_quorum(enrolment.database);
   try {
+    (void)client->find();  // to find a member that answers
     reserve_record(*client, engine.last());
   } catch (const Refused& refused) {
     fail(Errc::outcome_unknown, path,
@@ -199,10 +239,7 @@ std::string demote(const Target& target) {
 std::string remove_member(const Target& target, const Name& name) {
   if (const auto enrolment = enrolment_of(target)) {
     Etcd etcd = enrolment->client();
-    etcd.update([&](Record& record) {
-      record.remove(name);
-      note_removal(*enrolment, name);
-    });
+    etcd.update([&](Record& record) { record.remove(name); });
     if (!await_record(target, etcd, [&](const Record& record) { return !record.members.contains(name); }))
       fail(Errc::busy, target.database.string(), "'", name,
            "' is marked to leave, and will once the others have a quorum");

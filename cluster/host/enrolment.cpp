@@ -12,21 +12,13 @@ constexpr const char* founder_file_name = "founder";
 constexpr uint64_t sessions_to_commit = 2;
 constexpr const char* unnamed_founder = "-founder";  // until its relay has given it a name
 
-// The removed hosts are the members of a record of their own, since release 0.6 refuses one with a field that it does not know.
-Etcd removals_of(const Enrolment& enrolment) {
-  return {enrolment.etcd, enrolment.database + "/removed"};
-}
-
-bool is_listed_in(Etcd etcd, const Name& name) {
-  const std::optional<StoredRecord> stored = etcd.find();
-  return stored && stored->record.members.contains(name);
-}
-
 // Epochs and sessions go on rising, so that no host takes the change for a loss of etcd's data.
 Record alone_after(const Record& old, const Enrolment& enrolment, const Point& last) {
   Record record = Record::found(enrolment.name, enrolment.address, last);
   record.epoch = std::max({record.epoch, old.epoch + 1, epoch_by_clock()});
   record.sessions = old.sessions;
+  record.removed = old.removed;
+  record.removed.erase(enrolment.name);
   return record;
 }
 
@@ -124,28 +116,18 @@ void enrol(const Home& home, const Enrolment& enrolment, Duty duty, const Point&
     } else if (record.members.contains(name)) {
       record.move(name, enrolment.address, duty);
     } else {
-      // Commits wait for a quorum's second host, and to prove a key absent can take a second.
-      if (record.sessions >= sessions_to_commit && is_listed_in(removals_of(enrolment), name)) {
-        if (last != Point())
-          throw Refused("'" + name +
-                        "' was removed from the cluster. To add it again, give it an empty folder");
-        removals_of(enrolment).update([&](Record& removals) { removals.members.erase(name); });
-      }
+      if (record.removed.contains(name) && last != Point())
+        throw Refused("'" + name +
+                      "' was removed from the cluster. To add it again, give it an empty folder");
       record.add(name, enrolment.address, duty);
     }
   });
 }
 
-void note_removal(const Enrolment& enrolment, const Name& name) {
-  Etcd etcd = removals_of(enrolment);
-  if (!etcd.find()) reserve_record(etcd, {});
-  etcd.update([&](Record& removals) { removals.members.try_emplace(name); });
-}
-
-// In this order, since to prove a key absent can take a second.
 bool was_removed(const Enrolment& enrolment) {
-  return !is_listed_in(enrolment.client(), enrolment.name) &&
-         is_listed_in(removals_of(enrolment), enrolment.name);
+  const std::optional<StoredRecord> stored = enrolment.client().find();
+  return stored && stored->record.removed.contains(enrolment.name) &&
+         !stored->record.members.contains(enrolment.name);
 }
 
 void seize(const Enrolment& enrolment, uint64_t last_epoch) {

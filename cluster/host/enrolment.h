@@ -32,8 +32,6 @@ bool is_reserved(const Record& record);
 
 // Makes sure that etcd lists this host, whose log ends at `last`. Throws Refused, and may then be called again.
 void enrol(const Home& home, const Enrolment& enrolment, Duty duty, const Point& last);
-// Once the record has dropped that name, only a host with no database may take it.
-void note_removal(const Enrolment& enrolment, const Name& name);
 bool was_removed(const Enrolment& enrolment);
 // Makes this host the only member, whatever the others hold, and even if etcd has lost the record.
 void seize(const Enrolment& enrolment, uint64_t last_epoch);

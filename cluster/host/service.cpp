@@ -347,6 +347,9 @@ HostReport Service::report() {
 std::string Service::answer(const std::string& request, bool is_trusted) try {
   if (request == order::status) return order::done + as_json(report());
   if (!is_trusted) throw Refused("only root and the relay's own user may change its role");
+  if (request != order::demote && relay_.meets_other_version())
+    throw Refused("a host of another release is still there, and may be the primary; upgrade it first");
+  if (request == order::may_seize) return {order::done};
   if (relay_.record() != nullptr || engine_.has_quorum())
     throw Refused("etcd elects this cluster's primary; use `wharf cluster switch`");
   if (request == order::demote) return order::done + demote();

@@ -77,6 +77,7 @@ class Service {
 namespace order {
 inline constexpr const char* status = "status";
 inline constexpr const char* promote = "promote";
+inline constexpr const char* may_seize = "may-seize";  // before a quorum's promotion
 inline constexpr const char* demote = "demote";
 // An answer starts with one of these.
 inline constexpr char done = '+';

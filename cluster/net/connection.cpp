@@ -22,7 +22,12 @@ std::optional<Greeting> Connection::greet() {
   if (!body) return std::nullopt;
   Greeting theirs = decode_greeting(*body);
   check_greeting(greeting_, theirs);
+  peers_kinds_ = theirs.message_kinds;
   return theirs;
+}
+
+void Connection::send(const Message& message) {
+  if (peer_knows(message)) append_frame(outgoing_, message);
 }
 
 void Connection::flush() {

@@ -15,7 +15,8 @@ class Connection {
   std::optional<Greeting> greet();
 
   // These are for after that. `send` only queues, and `receive` gives none if no whole message has arrived.
-  void send(const Message& message) { append_frame(outgoing_, message); }
+  void send(const Message& message);  // unless the peer's release lacks that kind
+  bool peer_knows(const Message& message) const { return message.index() < peers_kinds_; }
   void flush();  // a little, so that a link with much to send holds up no other
   bool awaits_room() const { return has_backlog_ || stream_.awaits_room(); }
   std::optional<Message> receive();
@@ -27,6 +28,7 @@ class Connection {
 
   TlsStream stream_;
   Greeting greeting_;
+  uint64_t peers_kinds_ = 0;
   FrameReader incoming_;
   std::string outgoing_;
   size_t written_ = 0;  // of outgoing_

@@ -37,38 +37,58 @@ std::string from_base64(const std::string& coded) {
   return text;
 }
 
-// A transaction that only reads is as linearizable as any other.
-std::string transaction_for(const EtcdRequest& request, const std::string& plain_key,
-                            bool tests_room = false) {
-  const std::string key = to_base64(plain_key);
-  Json read;
-  read["request_range"]["key"] = key;
+// Before release 0.8, the removed hosts were the members of a second record, under this key. Each read adds them to the record,
+// and the first change deletes that key in the same step.
+constexpr const char* old_removals = "/removed";
+
+Json request_for(const char* kind, const std::string& key) {
+  return {{kind, {{"key", to_base64(key)}}}};
+}
+
+// Either branch ends with the same two reads. A transaction that only reads is as linearizable as any other.
+std::string transaction_for(const EtcdRequest& request, const std::string& key, bool tests_room = false) {
   Json transaction;
+  const auto read_in = [&](const char* branch) {
+    for (const std::string& each : {key, key + old_removals})
+      transaction[branch].push_back(request_for("request_range", each));
+  };
   if (request.change) {
-    Json put;
-    put["request_put"] = {{"key", key}, {"value", to_base64(encode_record(*request.change))}};
+    Json put = request_for("request_put", key);
+    put["request_put"]["value"] = to_base64(encode_record(*request.change));
     transaction["compare"].push_back(
-        {{"key", key}, {"target", "MOD"}, {"mod_revision", std::to_string(request.revision)}});
+        {{"key", to_base64(key)}, {"target", "MOD"}, {"mod_revision", std::to_string(request.revision)}});
     transaction["success"].push_back(put);
-    transaction["failure"].push_back(read);
+    transaction["success"].push_back(request_for("request_delete_range", key + old_removals));
+    read_in("failure");
   } else if (tests_room) {
     // With nothing to compare, this branch is never taken. An etcd that is out of space refuses it all the same.
-    transaction["failure"].push_back({{"request_put", {{"key", to_base64(plain_key + "/room")}}}});
+    transaction["failure"].push_back(request_for("request_put", key + "/room"));
   }
-  transaction["success"].push_back(read);
+  read_in("success");
   return transaction.dump();
+}
+
+std::optional<StoredRecord> record_in(const Json& response) {
+  const Json& range = response.at("response_range");
+  if (!range.contains("kvs")) return std::nullopt;
+  const Json& found = range.at("kvs").at(0);
+  return StoredRecord{decode_record(from_base64(found.at("value"))),
+                      Json::parse(found.at("mod_revision").get<std::string>())};
 }
 
 EtcdAnswer parse_answer(const Json& json, const std::string& key) {
   const Json& responses = json.at("responses");
-  const Json& range = responses.at(responses.size() == 2 ? 1 : 0).at("response_range");
-  if (!range.contains("kvs"))
+  const size_t reads_at = std::max<size_t>(responses.size(), 2) - 2;
+  std::optional<StoredRecord> stored = record_in(responses.at(reads_at));
+  if (!stored)
     return {.failure = "etcd has no record " + key + "; the cluster has not been founded there",
             .is_absent = true};
-  const Json& found = range.at("kvs").at(0);
-  const uint64_t revision = Json::parse(found.at("mod_revision").get<std::string>());
-  return {StoredRecord{decode_record(from_base64(found.at("value"))), revision},
-          responses.at(0).contains("response_put")};
+  if (const std::optional<StoredRecord> removals = record_in(responses.at(reads_at + 1))) {
+    for (const auto& [name, member] : removals->record.members) {
+      if (!removals->record.voters.contains(name)) stored->record.removed.insert(name);
+    }
+  }
+  return {std::move(stored), responses.at(0).contains("response_put")};
 }
 
 size_t collect(char* bytes, size_t /*one*/, size_t size, void* reply) {
@@ -318,6 +338,11 @@ StoredRecord Etcd::read() {
   return *answer.stored;
 }
 
+void Etcd::check_takes_changes() {
+  const EtcdAnswer answer = ask(transaction_for({}, key_, true));
+  if (!answer.stored && !answer.is_absent) throw Refused(answer.failure);
+}
+
 void Etcd::create(const Record& record) {
   if (!store(record, 0)) throw Refused("etcd already has the record " + key_);
 }
@@ -334,9 +359,10 @@ void Etcd::update(const std::function<void(Record&)>& change) {
 void Etcd::remove() {
   (void)ask_each();  // to find a member that answers
   Json transaction;
-  for (const char* request : {"request_delete_range", "request_range"})
-    transaction["success"].push_back(
-        {{request, {{"key", to_base64(key_)}, {"range_end", to_base64(key_ + "/~")}}}});
+  for (const char* kind : {"request_delete_range", "request_range"}) {
+    for (const std::string& key : {key_, key_ + old_removals})
+      transaction["success"].push_back(request_for(kind, key));
+  }
   if (const EtcdAnswer answer = ask(transaction.dump()); !answer.is_absent)
     throw Refused("the key " + key_ + " may be left in etcd: " + answer.failure);
 }

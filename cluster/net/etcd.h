@@ -46,10 +46,11 @@ class Etcd {
   // For the operator. These wait for the answer, and throw Refused.
   std::optional<StoredRecord> find() { return ask_each().stored; }
   StoredRecord read();
+  void check_takes_changes();  // of the member that last answered. It changes nothing
   void create(const Record& record);
   // Calls `change` again if somebody else has changed the record meanwhile.
   void update(const std::function<void(Record&)>& change);
-  void remove();  // with the keys below it
+  void remove();
 
  private:
   using Easy = std::unique_ptr<CURL, decltype(&curl_easy_cleanup)>;

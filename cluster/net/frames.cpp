@@ -21,7 +21,8 @@ concept Is = std::same_as<std::remove_const_t<Value>, Type>;
 template <class Value>
 auto fields(Value& v) {
   if constexpr (Is<Value, Greeting>)
-    return std::tie(v.version, v.database, v.page_format, v.from, v.to, v.address, v.leads, v.epoch, v.etcd);
+    return std::tie(v.version, v.database, v.page_format, v.from, v.to, v.address, v.leads, v.epoch, v.etcd,
+                    v.message_kinds);
   if constexpr (Is<Value, Point>) return std::tie(v.epoch, v.number, v.digest);
   if constexpr (Is<Value, Commit>) return std::tie(v.point, v.bytes);
   if constexpr (Is<Value, CopyCursor>) return std::tie(v.point, v.offset);
@@ -156,8 +157,9 @@ void append_frame(std::string& stream, const Message& message) {
 
 Greeting decode_greeting(std::string_view body) {
   if (const auto version = Decoder(body).next<uint64_t>(); version != protocol_version) {
-    throw Refused("it speaks version " + std::to_string(version) + " of the protocol, and this node speaks " +
-                  std::to_string(protocol_version));
+    throw OtherVersion("it speaks version " + std::to_string(version) +
+                       " of the protocol, and this node speaks " + std::to_string(protocol_version) +
+                       "; stop every relay, and upgrade all hosts to one release");
   }
   return Decoder(body).last<Greeting>();
 }

@@ -1,6 +1,9 @@
 // The bytes on a link. A frame is a 32-bit length and a body. The first body each way is a Greeting, and each later
 // one is a byte for the kind of Message, and then its fields. Numbers are 64-bit and little-endian, a flag is one
 // byte, and a string or a list starts with its 32-bit length. There is no checksum, since TLS has one.
+//
+// To add a message, put it at the end of Message. A greeting says how many kinds its relay knows, and a Connection sends a peer
+// no other, so hosts can be upgraded one at a time. To change or remove a message needs a new version, and so a full stop.
 #pragma once
 
 #include <optional>
@@ -10,7 +13,7 @@
 
 namespace wharf::cluster {
 
-inline constexpr uint64_t protocol_version = 2;
+inline constexpr uint64_t protocol_version = 3;
 inline constexpr size_t frame_bytes_max = 64 << 20;
 
 // Whom a standby greets when it knows only an address.
@@ -26,6 +29,7 @@ struct Greeting {
   bool leads = false;   // the operator has made it the primary
   uint64_t epoch = 0;   // of its last commit, unless etcd elects the primary
   std::string etcd;     // its URLs, with commas between them, if that elects the primary instead
+  uint64_t message_kinds = std::variant_size_v<Message>;
 
   bool operator==(const Greeting&) const = default;
 };
@@ -38,6 +42,11 @@ Message decode_message(std::string_view body);
 
 // A relay has dialled its own address.
 struct ReachedItself : Refused {
+  using Refused::Refused;
+};
+
+// The peer has the cluster's key, and is of a release that cannot work with this one.
+struct OtherVersion : Refused {
   using Refused::Refused;
 };
 

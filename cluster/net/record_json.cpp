@@ -9,11 +9,12 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Point, epoch, number, digest)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, address, duty, session, vouched)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Report, last, sure)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Record, members, sessions, opened, opener, voters, epoch, reports, primary,
-                                   next_voters, preferred)
+                                   next_voters, preferred, removed)
 
 namespace {
 
-constexpr int record_format = 1;
+// Releases before 0.8 wrote format 1, which lacks `removed`. They refuse any other, and so elect nobody beside newer relays.
+constexpr int record_format = 2;
 
 // Converting any other number would round it, or be undefined.
 bool admit_whole_numbers(int /*depth*/, nlohmann::json::parse_event_t /*event*/, nlohmann::json& value) {
@@ -46,7 +47,8 @@ std::string encode_record(const Record& record) try {
 }
 
 Record decode_record(std::string_view text) try {
-  const auto json = nlohmann::json::parse(text, admit_whole_numbers);
+  auto json = nlohmann::json::parse(text, admit_whole_numbers);
+  if (json.at("format") == 1) json.update({{"format", record_format}, {"removed", Names()}});
   if (const int format = json.at("format"); format != record_format)
     throw Refused("the cluster's record has format " + std::to_string(format) +
                   ", which this release cannot read");

@@ -117,26 +117,17 @@ void Relay::share(Condition own) {
   if (condition_.disk_fails) hints.failing_disks.insert(options_.name);
   for (Link& link : links_) {
     if (!link.has_greeted || link.is_closed) continue;
-    if (is_news) send_condition(link);
+    if (is_news) link.connection.send(condition_);
     if (link.condition && link.condition->disk_fails) hints.failing_disks.insert(link.peer);
   }
   if (elected_) elected_->take_hints(std::move(hints));
 }
 
-void Relay::send_condition(Link& link) const {
-  if (link.connection.stream().dialect() >= Dialect::with_condition) link.connection.send(condition_);
-}
-
 void Relay::share(Capacity own) {
   if (std::exchange(capacity_, own) == own) return;
   for (Link& link : links_) {
-    if (link.has_greeted && !link.is_closed) send_capacity(link);
+    if (link.has_greeted && !link.is_closed) link.connection.send(own);
   }
-}
-
-void Relay::send_capacity(Link& link) const {
-  if (link.connection.stream().dialect() >= Dialect::with_capacity && capacity_)
-    link.connection.send(*capacity_);
 }
 
 std::map<Name, Condition> Relay::conditions() const {
@@ -155,6 +146,10 @@ void Relay::link_to_spare(Descriptor socket) {
 std::string Relay::address_of(const Name& peer) const {
   const auto found = std::ranges::find(links_, peer, &Link::peer);
   return found == links_.end() ? "" : found->address;
+}
+
+bool Relay::meets_other_version() const {
+  return met_other_version_at_ && steady_now() - *met_other_version_at_ < options_.settings.link_timeout;
 }
 
 bool Relay::has_somewhere_to_join() const {
@@ -350,11 +345,8 @@ void Relay::admit(Link& link, const Greeting& theirs) {
   link.peer = theirs.from;
   link.has_greeted = true;
   link.heard_at = steady_now();
-  const Dialect dialect = link.connection.stream().dialect();
-  if (dialect < Dialect::with_condition) link.condition.emplace();
-  if (dialect < Dialect::with_capacity) capacities_[link.peer] = {UINT32_MAX};
-  send_condition(link);
-  send_capacity(link);
+  link.connection.send(condition_);
+  if (capacity_) link.connection.send(*capacity_);
   failures_.erase(link.address);
   participant_->connected(link.peer, steady_now());
 }
@@ -389,6 +381,7 @@ Relay::Link* Relay::link_to(const Name& peer) {
 void Relay::attempt(Link& link, const std::function<void()>& work) try {
   if (!link.is_closed) work();
 } catch (const Refused& refused) {
+  if (dynamic_cast<const OtherVersion*>(&refused) != nullptr) met_other_version_at_ = steady_now();
   if (fixed_ && dynamic_cast<const ReachedItself*>(&refused) != nullptr) {
     if (link.was_dialled) led_here_at_[link.address] = steady_now();
     failures_.erase(link.address);

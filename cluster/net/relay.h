@@ -62,11 +62,11 @@ class Relay {
 
   // Tells every peer of this host's condition, and the node what follows from all of them.
   void share(Condition own);
-  // Of each peer that has told its own. One of release 0.6 tells none, and passes for sound and private.
+  // Of each peer that has told its own.
   std::map<Name, Condition> conditions() const;
   void share(Capacity own);
   Capacity capacity() const { return capacity_.value_or(Capacity()); }
-  // The last that each peer has told, even if its link has closed since. One before release 0.7.2 passes for boundless.
+  // The last that each peer has told, even if its link has closed since.
   const std::map<Name, Capacity>& capacities() const { return capacities_; }
   bool listens_to(const Name& peer) const { return elected_ && elected_->listens_to(peer); }
 
@@ -79,6 +79,8 @@ class Relay {
   const Record* record() const { return elected_ ? &elected_->record() : nullptr; }
   const Participant& node() const { return *participant_; }
   bool has_somewhere_to_join() const;
+  // Whether it has lately refused a relay of another release, which may be a primary.
+  bool meets_other_version() const;
   std::string address_of(const Name& peer) const;  // empty unless it has a link
   // Why each address that was dialled in vain has no link.
   const std::map<std::string, std::string>& failures() const { return failures_; }
@@ -112,8 +114,6 @@ class Relay {
   void read(Link& link);
   bool is_of_our_kind(const Link& link, const Greeting& theirs);
   void admit(Link& link, const Greeting& theirs);
-  void send_condition(Link& link) const;
-  void send_capacity(Link& link) const;
   void carry_out(const Output& output);
   Link* link_to(const Name& peer);
   void attempt(Link& link, const std::function<void()>& work);
@@ -149,6 +149,7 @@ class Relay {
   Time dial_at_{};
   Time lost_link_at_{};  // to the primary
   Time look_for_rivals_at_{};
+  std::optional<Time> met_other_version_at_;
   std::set<std::string> logged_;  // lately, and so not again
   Time forget_logged_at_{};
 };

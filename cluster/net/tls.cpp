@@ -6,8 +6,6 @@
 #include <openssl/ssl.h>
 #include <unistd.h>
 
-#include <algorithm>
-
 #include "platform/output.h"
 
 namespace wharf::cluster {
@@ -16,10 +14,6 @@ namespace {
 constexpr std::array<unsigned char, 5> key_identity{'w', 'h', 'a', 'r', 'f'};
 constexpr const char* cipher_name = "TLS_AES_128_GCM_SHA256";
 constexpr std::array<unsigned char, 2> cipher_id{0x13, 0x01};
-// Relays offer these in the handshake, newest first. Each ends with the digit of its Dialect. Those of release 0.6 pass over them.
-constexpr size_t extension_bytes = 8;
-constexpr std::array<unsigned char, 2 * extension_bytes> extensions{7, 'w', 'h', 'a', 'r', 'f', '/', '8',
-                                                                    7, 'w', 'h', 'a', 'r', 'f', '/', '7'};
 constexpr size_t key_digits = 2 * sizeof(Key);
 
 Refused tls_failure() {
@@ -67,19 +61,6 @@ int find_key(SSL* ssl, const unsigned char* /*identity*/, size_t /*size*/, SSL_S
   return give_key(ssl, session);
 }
 
-int accept_extension(SSL* /*ssl*/, const unsigned char** chosen, unsigned char* size,
-                     const unsigned char* offered, unsigned int offered_size, void* /*given*/) {
-  const unsigned char* end = offered + offered_size;
-  for (size_t at = 0; at < extensions.size(); at += extension_bytes) {
-    const unsigned char* extension = &extensions[at];
-    if (std::search(offered, end, extension, extension + extension_bytes) == end) continue;
-    *chosen = &extension[1];
-    *size = extension[0];
-    return SSL_TLSEXT_ERR_OK;
-  }
-  return SSL_TLSEXT_ERR_NOACK;
-}
-
 }  // namespace
 
 void create_key_file(const std::string& path) try {
@@ -123,8 +104,6 @@ TlsContext::TlsContext(const Key& key) : key_(key), context_(SSL_CTX_new(TLS_met
   require(context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
           SSL_CTX_set_ciphersuites(context, cipher_name) == 1 && SSL_CTX_set_num_tickets(context, 0) == 1 &&
           SSL_CTX_set_app_data(context, &key_) == 1);
-  require(SSL_CTX_set_alpn_protos(context, extensions.data(), extensions.size()) == 0);
-  SSL_CTX_set_alpn_select_cb(context, accept_extension, nullptr);
   SSL_CTX_set_psk_use_session_callback(context, offer_key);
   SSL_CTX_set_psk_find_session_callback(context, find_key);
   // Frames carry their lengths, so a cut stream needs no alert to be noticed.
@@ -157,13 +136,6 @@ size_t TlsStream::write(std::string_view bytes) {
   write_awaits_room_ = outcome == SSL_ERROR_WANT_WRITE;
   if (outcome == SSL_ERROR_ZERO_RETURN) throw Refused("it closed the connection");
   return moved;
-}
-
-Dialect TlsStream::dialect() const {
-  const unsigned char* chosen = nullptr;
-  unsigned int size = 0;
-  SSL_get0_alpn_selected(ssl_.get(), &chosen, &size);
-  return size == 0 ? Dialect::plain : static_cast<Dialect>(chosen[size - 1] - '0');
 }
 
 uint64_t TlsStream::bytes_arrived() const {

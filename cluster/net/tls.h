@@ -12,9 +12,6 @@
 
 namespace wharf::cluster {
 
-// Which messages both ends of a link know: those of release 0.6, of 0.7.0 or of 0.7.2.
-enum class Dialect { plain, with_condition = 7, with_capacity = 8 };
-
 // How the refusal of a peer with another key begins.
 inline constexpr const char* lacks_the_key = "it does not have this cluster's key";
 
@@ -50,7 +47,6 @@ class TlsStream {
   // After a short write, the next must start with the bytes that were left.
   size_t write(std::string_view bytes);
 
-  Dialect dialect() const;         // after the handshake
   uint64_t bytes_arrived() const;  // including those of a record that is not yet whole
   int descriptor() const { return socket_.number(); }
   // Whether a call is held up by a socket that is full, or not yet connected.

@@ -101,6 +101,7 @@ void Record::add(const Name& name, const std::string& address, Duty duty) {
   if (members.contains(name)) throw Refused("the cluster already has a member named '" + name + "'");
   check_address_is_free(*this, address);
   members[name] = {.address = address, .duty = duty};
+  removed.erase(name);
 }
 
 // Another member may still be listed at that address, since hosts can trade them. A greeting names whom it is for.
@@ -115,6 +116,7 @@ void Record::remove(const Name& name) {
   Member& member = member_of(*this, name);
   check_another_may_vote(*this, name);
   member.duty = Duty::leave;
+  removed.insert(name);
   if (preferred == name) preferred.clear();
 }
 

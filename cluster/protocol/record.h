@@ -58,6 +58,8 @@ struct Record {
   Names next_voters;  // which become the voters when it opens
   Name preferred;     // the next primary, if its log is as good as any
 
+  Names removed;  // only a host with no database may take one of these names again
+
   bool operator==(const Record&) const = default;
 
   void begin_session(const Name& name);

@@ -85,6 +85,16 @@ TEST_F(Link, CarriesMoreThanASocketHoldsInOrderAndEncrypted) {
   EXPECT_TRUE(received == sent);
 }
 
+TEST_F(Link, APeerIsSentOnlyTheKindsOfMessageThatItKnows) {
+  acceptors_greeting_.message_kinds = Message(Capacity()).index();
+  connect();
+  dialer_->send(Capacity{1});
+  dialer_->send(Refusal{"known"});
+  dialer_->flush();
+  carry(near_, far_);
+  EXPECT_TRUE(acceptor_->receive() == Message(Refusal{"known"}));
+}
+
 TEST_F(Link, BothEndsAreToldOfAWrongKey) {
   connect(Key{2});
   EXPECT_THAT(dialer_found_, HasSubstr("does not have this cluster's key"));

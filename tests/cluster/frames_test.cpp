@@ -34,7 +34,8 @@ Record full_record() {
           {{"a", {{5, 8, 9}, true}}},
           "b",
           {"b"},
-          "c"};
+          "c",
+          {"a", "d"}};
 }
 
 std::string body_of(const auto& value) {
@@ -63,19 +64,16 @@ TEST(Frames, EveryMessageSurvivesArrivingByteByByte) {
 
 TEST(Frames, TheBytesChangeOnlyWithTheVersion) {
   std::string stream;
-  append_frame(stream, Greeting{.database = "d", .page_format = "f", .from = "a", .to = "b"});
+  append_frame(stream,
+               Greeting{.database = "d", .page_format = "f", .from = "a", .to = "b", .message_kinds = 1});
   for (const Message& message : every_message()) {
-    // A Commission stays on its host, and a peer that does not know WantPages refuses only that link.
-    // One that does not know Condition or Capacity is sent none.
-    if (!std::holds_alternative<Commission>(message) && !std::holds_alternative<WantPages>(message) &&
-        !std::holds_alternative<Condition>(message) && !std::holds_alternative<Capacity>(message))
-      append_frame(stream, message);
+    if (!std::holds_alternative<Commission>(message))
+      append_frame(stream, message);  // which stays on its host
   }
-  EXPECT_EQ(body_of(Message(WantPages{{2}})), "\7\1\0\0\0\2\0\0\0"s);
   uint64_t hash = 0;
   for (const unsigned char byte : stream) hash = hash * 257 + byte;
-  EXPECT_EQ(protocol_version, 2U);
-  EXPECT_EQ(hash, 5542407960283214619U);
+  EXPECT_EQ(protocol_version, 3U);
+  EXPECT_EQ(hash, 14323968223039612344U);
 }
 
 TEST(Frames, DamageIsRefusedWithItsCause) {
@@ -90,8 +88,8 @@ TEST(Frames, DamageIsRefusedWithItsCause) {
   ack.back() = 2;
   EXPECT_THAT(refusal_of([&] { decode_message(ack); }), HasSubstr("flag"));
   EXPECT_THAT(refusal_of([] { decode_message("\12"); }), HasSubstr("no message of kind 10"));
-  EXPECT_THAT(refusal_of([] { decode_greeting(body_of(Greeting{.version = 3}) + "more"); }),
-              HasSubstr("version 3"));
+  EXPECT_THAT(refusal_of([] { decode_greeting(body_of(Greeting{.version = 2}) + "more"); }),
+              HasSubstr("version 2"));
 }
 
 TEST(Frames, OneThatIsTooLongIsNeitherSentNorAwaited) {
@@ -110,7 +108,7 @@ TEST(RecordJson, IsReadAsItWasStoredOrRefused) {
   const auto with = [&](const std::string& old, const char* changed) {
     return refusal_of([&] { decode_record(std::string(text).replace(text.find(old), old.size(), changed)); });
   };
-  EXPECT_THAT(with(R"("format":1)", R"("format":3)"), HasSubstr("format 3"));
+  EXPECT_THAT(with(R"("format":2)", R"("format":3)"), HasSubstr("format 3"));
   EXPECT_THAT(with("follow", "rest"), HasSubstr("unknown field or value"));
   EXPECT_THAT(with(R"(["a","b"])", R"(["a","q"])"), HasSubstr("not a member"));
   EXPECT_THAT(with(R"("epoch":7)", R"("epoch":4)"), HasSubstr("impossible"));

@@ -6,7 +6,6 @@
 #include "host/glance.h"
 #include "host/home.h"
 #include "host/real_engine.h"
-#include "net/record_json.h"
 #include "net/tls.h"
 #include "refusals.h"
 
@@ -92,6 +91,38 @@ TEST_F(OneHistory, InitHasNoDefaultKind) {
   EXPECT_FALSE(fs::exists(key_));
 }
 
+TEST_F(OneHistory, AnInitThatFailsLeavesNothing) {
+  const Port silent;
+  b_.expect_command({"init", "--key-out", key_, "--etcd", "http://" + silent.address()}, 2, "etcd at");
+  b_.expect_command({"init", "--key-out", directory_.file("missing/key"), "--lagging"}, 2, "key file");
+  EXPECT_TRUE(fs::is_empty(folder_of(b_)));
+  EXPECT_FALSE(fs::exists(key_));
+}
+
+TEST_F(OneHistory, AMachineFromBeforeItsQuorumTakesNoCommitIfItsEnvironmentDemandsOne) {
+  const auto demanding = [](const Site& host, const char* names, const char* timeout) {
+    return run({"env", std::string("WHARF_REQUIRE_QUORUM=") + names, WHARF_COMMAND, "put", host.path(), "t",
+                "k", "v", "--timeout", timeout});
+  };
+  take_image();
+  init_quorum();
+  start_all("voters    a, b, c");
+  a_.kill();
+  remove_outer_marks(a_.path(), nullptr);
+  put_back_image();
+  for (const char* names : {"1", "yard.db", "other.db:/elsewhere/yard.db"})
+    EXPECT_THAT(demanding(a_, names, "0.1").output, HasSubstr("these files are in no quorum"));
+  const Site empty("d", key_);
+  EXPECT_THAT(demanding(empty, "yard.db", "0.1").output, HasSubstr("there is no database yet"));
+  EXPECT_EQ(demanding(empty, "other.db", "120").status, 0);
+
+  a_.start();
+  a_.await_status(0, "voters    a, b, c");
+  await("a commit", [&] {
+    return a_.command({"switch", "--to", "a"}).status == 0 && demanding(a_, "1", "120").status == 0;
+  });
+}
+
 TEST_F(OneHistory, ANewQuorumHoldsCommitsUntilASecondHostVotes) {
   init_quorum();
   a_.start();
@@ -148,14 +179,6 @@ TEST_F(OneHistory, AHostThatIsCutOffCannotOustASoundQuorumAndOneThatWasRemovedSt
   c_.start();
   c_.await_status(1, "'c' was removed from the cluster");
   c_.expect_command({"promote", "--accept-loss"}, 2, "can still elect");
-}
-
-TEST_F(OneHistory, ARemovalLeavesTheRecordAsEveryReleaseReadsIt) {
-  init_quorum();
-  start_all("voters    a, b, c");
-  a_.expect_command({"remove", "c"}, 0, "has left");
-  const Record record = Etcd(etcd_.value().options(), glance_at(a_.path()).database).read().record;
-  EXPECT_THAT(encode_record(record), testing::AllOf(HasSubstr("\"format\":1"), Not(HasSubstr("\"c\""))));
 }
 
 TEST_F(OneHistory, ARemovedHostLosesItsOuterMarksAndJoinsAgainWithAnEmptyFolder) {
@@ -536,7 +559,7 @@ TEST_F(OneHistory, ADatabaseIsFoundThroughALinkAndNoneThroughOneThatDangles) {
   EXPECT_FALSE(has_database_at(directory_.file("no-folder/yard.db")));
 }
 
-TEST_F(OneHistory, PathsAreFreeAgainOnceEveryHostOnTheMachineIsDeleted) {
+TEST_F(OneHistory, NoDatabaseIsMadeAtAMembersPathThoughEveryMarkedPathHasVanished) {
   const std::array<fs::path, 2> volumes{directory_.file("one"), directory_.file("two")};
   for (const fs::path& volume : volumes) {
     const std::string path = volume / "wharf" / "yard.db";
@@ -550,8 +573,9 @@ TEST_F(OneHistory, PathsAreFreeAgainOnceEveryHostOnTheMachineIsDeleted) {
     return run({WHARF_COMMAND, "put", volume / "wharf" / "yard.db", "t", "k", "v"}).status;
   };
   EXPECT_EQ(put_after_emptying(volumes[0]), 1);
-  EXPECT_EQ(put_after_emptying(volumes[1]), 0);
-  EXPECT_EQ(put_after_emptying(volumes[0]), 0);
+  EXPECT_EQ(put_after_emptying(volumes[1]), 1);
+  EXPECT_EQ(put_after_emptying(volumes[0]), 1);
+  for (const fs::path& volume : volumes) remove_outer_marks((volume / "wharf" / "yard.db").string(), nullptr);
 }
 
 }  // namespace
