@@ -2,6 +2,7 @@
 
 #include <cstdio>
 #include <cstring>
+#include <thread>
 #include <utility>
 
 #include "api/for_bindings.h"
@@ -20,6 +21,7 @@ constexpr auto guess_wait_max = 2s;
 constexpr auto long_turn = 100ms;
 constexpr auto long_wait = 1s;
 constexpr auto wait_for_tentative = 500ms;  // see ExclusiveOptions::tentative
+constexpr auto lock_nap = 100us;
 constexpr int wait_growth = 4;
 
 }  // namespace
@@ -30,7 +32,9 @@ MainFile::MainFile(const char* path, int flags)
       handle_(path, read_only_, (flags & SQLITE_OPEN_CREATE) != 0),
       file_(path_),
       caches_(path_),
-      modes_(path) {
+      modes_(path),
+      locks_(path_) {
+  locks_.open();
   const bool never_locks = sqlite3_uri_boolean(path, "immutable", 0) != 0;
   if (never_locks) file_.open(snapshot_.emplace(take_snapshot()));
 }
@@ -123,8 +127,13 @@ int MainFile::lock(int level) {
     code = reserve();
     if (code == SQLITE_OK) modes_.note_write_lock();
   }
-  if (code == SQLITE_OK) level_ = std::max(level_, level);
-  return code;
+  if (code != SQLITE_OK) return code;
+  if (level == SQLITE_LOCK_EXCLUSIVE && level_ != level) {
+    level_ = SQLITE_LOCK_PENDING;
+    if (!locks_.try_write(journal_mode())) return SQLITE_BUSY;
+  }
+  level_ = std::max(level_, level);
+  return SQLITE_OK;
 }
 
 int MainFile::begin() {
@@ -132,13 +141,16 @@ int MainFile::begin() {
   if (connection_ != nullptr) modes_.note_lock(*connection_);
   ClusterWait wait(handle_.database(), busy_handler_);
   const int code = guarded(SQLITE_IOERR_LOCK, [&] {
-    if (!try_take_turn(wait) && !snapshot_) begin_reading();
+    const bool has_turn = try_take_turn(wait);
+    if (!try_lock_as_reader(wait)) return SQLITE_BUSY;
+    if (!has_turn && !snapshot_) begin_reading();
     caches_.note_lock(file_, writer_ ? *writer_ : snapshot_.value(), handle_.database());
     return SQLITE_OK;
   });
   if (code != SQLITE_OK) {
     take_writer();
     snapshot_.reset();
+    locks_.end();
   }
   if (code == SQLITE_BUSY) wait.charge();
   return code;
@@ -163,6 +175,26 @@ bool MainFile::begin_reading_if_standby() {
 bool MainFile::is_query_only() const {
   const MainFile* const main = main_file_of(*connection_);
   return pragmas_.is_query_only() || (main != nullptr && main->pragmas_.is_query_only());
+}
+
+// That pragma too sets the mode of every file, unless it names one.
+JournalMode MainFile::journal_mode() const {
+  if (pragmas_.journal_mode() != JournalMode::unset || connection_ == nullptr) return pragmas_.journal_mode();
+  const MainFile* const main = main_file_of(*connection_);
+  return main != nullptr ? main->pragmas_.journal_mode() : JournalMode::unset;
+}
+
+// It comes after the wait for a turn, or a commit and the next in line would wait for each other. The turn passes on just
+// before its last holder unlocks, so it is kept while that one is waited for.
+bool MainFile::try_lock_as_reader(ClusterWait& wait) {
+  for (Clock::time_point paid_until; !locks_.try_read(journal_mode());
+       std::this_thread::sleep_for(lock_nap)) {
+    if (Clock::now() < paid_until) continue;
+    const std::chrono::nanoseconds more = writer_ ? wait.more_time() : 0ns;
+    if (more == 0ns) return false;
+    paid_until = Clock::now() + more;
+  }
+  return true;
 }
 
 // A query is never refused for want of a turn that it may not need, and does not wait for its own thread.
@@ -263,9 +295,11 @@ int MainFile::unlock(int level) {
   modes_.set_sealed(level == SQLITE_LOCK_SHARED);
   const bool was_long = guessed_at_ && Clock::now() - *std::exchange(guessed_at_, {}) > long_turn;
   if (level != SQLITE_LOCK_NONE) {
+    locks_.end_writing();
     if (writer_) become_reader();
     return SQLITE_OK;
   }
+  locks_.end();
   take_writer();
   file_.undo();
   snapshot_.reset();

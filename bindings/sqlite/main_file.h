@@ -17,6 +17,7 @@
 #include "sqlite/handles.h"
 #include "sqlite/pager_modes.h"
 #include "sqlite/pragmas.h"
+#include "sqlite/rollback_locks.h"
 #include "sqlite/stored_file.h"
 #include "sqlite/super_journal.h"
 
@@ -47,6 +48,8 @@ class MainFile {
   void begin_reading();
   bool begin_reading_if_standby();
   bool is_query_only() const;
+  JournalMode journal_mode() const;
+  bool try_lock_as_reader(ClusterWait& wait);
   bool try_take_turn(ClusterWait& wait);
   bool try_begin_writing(const std::function<std::chrono::nanoseconds()>& more_time);
   void seal_if_checked();
@@ -70,6 +73,7 @@ class MainFile {
   Caches caches_;
   Pragmas pragmas_;
   PagerModes modes_;
+  RollbackLocks locks_;
   SuperJournal super_journal_;
   // At most one of these is set.
   std::optional<Snapshot> snapshot_;

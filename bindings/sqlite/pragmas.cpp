@@ -14,7 +14,7 @@ bool is_word(const char* text, const char* word) {
 }
 
 bool abbreviates(const char* text, const char* word) {
-  return *text != '\0' && sqlite3_strnicmp(text, word, static_cast<int>(std::strlen(text))) == 0;
+  return sqlite3_strnicmp(text, word, static_cast<int>(std::strlen(text))) == 0;
 }
 
 bool is_one_of(const char* text, std::initializer_list<const char*> words) {
@@ -23,17 +23,24 @@ bool is_one_of(const char* text, std::initializer_list<const char*> words) {
 
 }  // namespace
 
+// SQLite takes the first mode that the value abbreviates, and any other value for a question.
+void Pragmas::set_journal_mode(const char* value) {
+  for (const char* const mode : {"delete", "persist", "off", "truncate", "memory", "wal"}) {
+    if (!abbreviates(value, mode)) continue;
+    journal_mode_ = is_word(mode, "wal") ? JournalMode::wal : JournalMode::rollback;
+    // Programs ask for these two by habit, and some check the answer. Savepoints need the journal that OFF would drop.
+    pretended_journal_mode_ = is_one_of(mode, {"wal", "off"}) ? mode : nullptr;
+    return;
+  }
+}
+
 int Pragmas::answer(sqlite3* connection, char** words) {
   if (is_own_pragma) return SQLITE_NOTFOUND;
   const char* const name = words[1];
   const char* const value = words[2];
   const char* answer = nullptr;
   if (is_word(name, "journal_mode")) {
-    // Programs ask for these two by habit, and some check the answer. Savepoints need the journal that OFF would drop.
-    if (value != nullptr)
-      pretended_journal_mode_ = abbreviates(value, "wal")   ? "wal"
-                                : abbreviates(value, "off") ? "off"
-                                                            : nullptr;
+    if (value != nullptr) set_journal_mode(value);
     answer = pretended_journal_mode_;
   } else if (is_word(name, "locking_mode") && is_word(value, "exclusive")) {
     answer = "normal";

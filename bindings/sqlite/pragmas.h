@@ -4,6 +4,7 @@
 #include <atomic>
 
 #include "sqlite/api.h"
+#include "sqlite/rollback_locks.h"
 
 namespace wharf::sqlite {
 
@@ -13,10 +14,15 @@ class Pragmas {
   // For SQLITE_FCNTL_PRAGMA.
   int answer(sqlite3* connection, char** words);
   bool is_query_only() const { return query_only_; }
+  JournalMode journal_mode() const { return journal_mode_; }
 
  private:
+  void set_journal_mode(const char* value);
+
   const char* pretended_journal_mode_ = "wal";
-  std::atomic<bool> query_only_ = false;  // attached files read it without this one's mutex
+  // Attached files read these without this one's mutex.
+  std::atomic<JournalMode> journal_mode_ = JournalMode::unset;
+  std::atomic<bool> query_only_ = false;
 };
 
 // For those that take effect as they are prepared. They are never run, so the program's traces do not show them.

@@ -5,6 +5,7 @@
 #include <deque>
 #include <latch>
 #include <list>
+#include <optional>
 #include <semaphore>
 
 #include "bindings/sqlite_fixture.h"
@@ -236,6 +237,76 @@ TEST_F(Locks, ThreadsThatMostlyReadLoseNoUpdate) {
   }
   threads.clear();
   EXPECT_EQ(sum(), 6 * 40);
+}
+
+// Programs guard other things with these locks. On SQLite's own files, no mode means DELETE.
+TEST_F(Locks, ARollbackModeExcludesAsOnSqlitesOwnFiles) {
+  SqlConnection(dir_.file("plain"), "unix").run("create table t(n); insert into t values(0)");
+  const auto story = [](const SqlConnection& writer, const SqlConnection& reader) {
+    const std::string read = "select n from t";
+    return std::vector{code_of(writer, "begin exclusive"),
+                       code_of(reader, read),
+                       code_of(writer, "rollback; begin immediate; update t set n = 1"),
+                       code_of(reader, "begin;" + read),
+                       code_of(writer, "commit"),
+                       code_of(reader, "commit"),
+                       code_of(reader, read),
+                       code_of(writer, "commit"),
+                       code_of(reader, "begin;" + read),
+                       code_of(writer, "begin exclusive"),
+                       code_of(reader, "commit"),
+                       code_of(writer, "begin exclusive; commit")};
+  };
+  for (const std::string mode : {"delete", "truncate", "persist", "memory", "off"}) {
+    for (const int setters : {1, 2, 3}) {
+      const auto told = [&](const std::string& path, const char* vfs) {
+        const SqlConnection writer(path, vfs, 0), reader(path, vfs, 0);
+        reader.run("pragma query_only = on");
+        if ((setters & 1) != 0) writer.run("pragma journal_mode = " + mode);
+        if ((setters & 2) != 0) reader.run("pragma journal_mode = " + mode);
+        return story(writer, reader);
+      };
+      EXPECT_EQ(told(dir_.file(), "wharf"), told(dir_.file("plain"), "unix")) << mode << " " << setters;
+    }
+  }
+}
+
+TEST_F(Locks, ARollbackModeReachesAttachedFilesButNotAConnectionThatAskedForWal) {
+  const SqlConnection writer(dir_.file("main"));
+  SqlConnection reader = connect(0);
+  writer.run("attach '" + dir_.file() + "' as app; pragma journal_mode = delete; begin exclusive");
+  EXPECT_EQ(code_of(reader, "select n from t"), SQLITE_BUSY);
+  EXPECT_EQ(code_of(reader, "pragma journal_mode = wal; select n from t"), SQLITE_OK);
+  EXPECT_EQ(reader.text("pragma journal_mode = no_such_mode"), "wal");
+}
+
+TEST_F(Locks, WritersInARollbackModeAreNeverRefused) {
+  std::list<std::jthread> threads;
+  while (threads.size() < 6) {
+    threads.emplace_back([&] {
+      const SqlConnection sql = connect();
+      sql.run("pragma journal_mode = delete");
+      for (int round = 0; round < 40; ++round)
+        EXPECT_EQ(code_of(sql, "update t set n = n + 1 where id = 1; select sum(n) from t"), SQLITE_OK);
+    });
+  }
+  threads.clear();
+  EXPECT_EQ(sum(), 6 * 40);
+}
+
+TEST_F(Locks, AForkedChildDoesNotReleaseItsParentsRollbackLock) {
+  std::optional<SqlConnection> holder = connect();
+  holder->run("pragma journal_mode = delete; begin; select n from t");
+  EXPECT_TRUE(Child([&] { holder.reset(); }).succeeds());
+  EXPECT_EQ(code_of(connect(0), "update t set n = 1"), SQLITE_BUSY);
+}
+
+TEST_F(Locks, AnOpenWorksWhileARollbackLockIsHeld) {
+  for (const std::string mode : {"delete", "unset"}) {
+    const SqlConnection holder = connect();
+    holder.run("pragma journal_mode = " + mode + "; begin exclusive");
+    EXPECT_NO_THROW(SqlConnection("file:" + dir_.file() + "?mode=ro")) << mode;
+  }
 }
 
 }  // namespace
