@@ -30,7 +30,7 @@ void Caches::fail_other_history() const {
 }
 
 // Each new schema is shown with a higher counter than the connection has seen.
-void Caches::note_lock(const StoredFile& file, Snapshot& view, Database& database) {
+void Caches::note_lock(const StoredFile& file, Snapshot& view, Database database) {
   if (file.size() == 0) {  // SQLite reads no header then, and counts from 0
     schema_lead_ = 0;
     return;

@@ -16,7 +16,7 @@ class Caches {
  public:
   explicit Caches(std::string path) : path_(std::move(path)) {}
 
-  void note_lock(const StoredFile& file, Snapshot& view, Database& database);
+  void note_lock(const StoredFile& file, Snapshot& view, Database database);
   // Alters what SQLite has read under its lock.
   void show(const StoredFile& file, uint64_t offset, std::span<char> read);
   // What to store for a write. It lasts until the next call.

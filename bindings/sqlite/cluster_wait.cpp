@@ -12,7 +12,7 @@ thread_local ClusterWait* current = nullptr;
 
 }  // namespace
 
-ClusterWait::ClusterWait(Database& database, const BusyHandler& handler)
+ClusterWait::ClusterWait(Database database, const BusyHandler& handler)
     : handler_(handler),
       is_in_cluster_(database.role().role != Role::lone),
       outer_(std::exchange(current, this)) {}

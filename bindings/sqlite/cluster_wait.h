@@ -10,7 +10,7 @@ namespace wharf::sqlite {
 // It governs the calling thread while it lasts.
 class ClusterWait {
  public:
-  ClusterWait(Database& database, const BusyHandler& handler);
+  ClusterWait(Database database, const BusyHandler& handler);
   ClusterWait(const ClusterWait&) = delete;
   ClusterWait& operator=(const ClusterWait&) = delete;
   ~ClusterWait();

@@ -2,10 +2,14 @@
 
 #include <pthread.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <filesystem>
 #include <mutex>
+#include <utility>
 
+#include "api/for_bindings.h"
 #include "common/environment.h"
 #include "common/label.h"
 #include "sqlite/cluster_wait.h"
@@ -48,21 +52,30 @@ std::optional<Handle::Entry> find_open(const std::string& path, bool read_only) 
   return std::nullopt;
 }
 
+Database open_database(const std::string& path, bool read_only, bool create) {
+  return Database::open(path, {.create = create,
+                               .read_only = read_only,
+                               .timeout = disk_timeout,
+                               .interrupted = ClusterWait::is_over,
+                               .allow_network_file_system = environment_allows_network_file_system(),
+                               .use_socket = sandbox_allows_sockets(),
+                               .local_reads = local_reads_from_environment(),
+                               .label = label_from_environment()});
+}
+
+std::optional<Database> take_database(Handle::Shared& shared) {
+  const std::lock_guard lock(registry().mutex);
+  return std::exchange(shared.database, std::nullopt);
+}
+
 }  // namespace
 
 Handle::Handle(const char* path, bool read_only, bool create) {
   std::optional<Entry> entry = find_open(path, read_only);
   if (!entry) {
-    const Database database =
-        Database::open(path, {.create = create,
-                              .read_only = read_only,
-                              .timeout = disk_timeout,
-                              .interrupted = ClusterWait::is_over,
-                              .allow_network_file_system = environment_allows_network_file_system(),
-                              .use_socket = sandbox_allows_sockets(),
-                              .local_reads = local_reads_from_environment(),
-                              .label = label_from_environment()});
-    entry = {path, file_at(path), read_only, database};
+    const Database database = open_database(path, read_only, create);
+    entry = {path, file_at(path), read_only};
+    entry->shared->database = database;
   }
   entry->journal_name = sqlite3_filename_journal(path);
   entry->log_name = sqlite3_filename_wal(path);
@@ -71,26 +84,62 @@ Handle::Handle(const char* path, bool read_only, bool create) {
 }
 
 Handle::~Handle() {
-  Database last = entry_->database;
+  std::optional<Database> last;
   {
     const std::lock_guard lock(registry().mutex);
+    last = entry_->shared->database;
     registry().entries.erase(entry_);
   }
-  guarded(SQLITE_IOERR_CLOSE, [&] { return last.close(), SQLITE_OK; });
+  if (last) guarded(SQLITE_IOERR_CLOSE, [&] { return last->close(), SQLITE_OK; });
+}
+
+// Two threads may both open it. One's handle then lasts only as long as its transaction.
+Database Handle::database() const {
+  std::unique_lock lock(registry().mutex);
+  if (entry_->shared->database) return *entry_->shared->database;
+  lock.unlock();
+  check_has_its_name();
+  Database opened = open_database(entry_->path, entry_->read_only, false);
+  check_has_its_name();
+  lock.lock();
+  if (!entry_->shared->database) entry_->shared->database = opened;
+  return opened;
+}
+
+void Handle::check_has_its_name() const {
+  if (file_at(entry_->path) != entry_->file)
+    throw Error(Errc::incompatible,
+                entry_->path + ": is no longer the file that this connection opened; open it again");
+}
+
+// Only a last close may mark the file as whole, so this closes the handle and opens another. It keeps one that it could
+// not open again, as after the program has given up its rights.
+bool Handle::try_make_whole() const {
+  const auto is_whole = [&] {
+    Database current = database();
+    return is_whole_without_log(current);
+  };
+  if (is_whole()) return true;
+  const std::filesystem::path folder = std::filesystem::path(entry_->path).parent_path();
+  if (file_at(entry_->path) != entry_->file || eaccess(entry_->path.c_str(), R_OK | W_OK) != 0 ||
+      eaccess(folder.c_str(), W_OK | X_OK) != 0 || database().attachments().size() > 1)
+    return false;
+  if (std::optional<Database> closing = take_database(*entry_->shared)) closing->close();
+  return is_whole();
 }
 
 void Handle::note_turn() const {
-  entry_->turn->thread = std::this_thread::get_id();
-  entry_->turn->holder = this;
+  entry_->shared->thread = std::this_thread::get_id();
+  entry_->shared->holder = this;
 }
 
 void Handle::note_end_of_turn() const {
   const Handle* expected = this;
-  entry_->turn->holder.compare_exchange_strong(expected, nullptr);
+  entry_->shared->holder.compare_exchange_strong(expected, nullptr);
 }
 
 bool Handle::this_thread_is_writing() const {
-  return entry_->turn->holder != nullptr && entry_->turn->thread.load() == std::this_thread::get_id();
+  return entry_->shared->holder != nullptr && entry_->shared->thread.load() == std::this_thread::get_id();
 }
 
 bool Handle::was_replaced() const {

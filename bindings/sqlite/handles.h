@@ -4,6 +4,8 @@
 
 #include <atomic>
 #include <list>
+#include <memory>
+#include <optional>
 #include <thread>
 
 #include "wharf/wharf.h"
@@ -19,7 +21,9 @@ class Handle {
   Handle& operator=(const Handle&) = delete;
   ~Handle();  // reports a failure to close, which SQLite would ignore
 
-  Database& database() const { return entry_->database; }
+  Database database() const;
+  // Makes the main file whole, if nobody else has it open and no other connection has a transaction.
+  bool try_make_whole() const;
 
   // A hint, for all connections that share the handle: which thread began the transaction that has the turn.
   void note_turn() const;
@@ -32,7 +36,10 @@ class Handle {
   // since another connection may use the same name for a file of SQLite's own.
   static bool names_a_journal(const char* name);
 
-  struct Turn {
+  // What the connections to one file share.
+  struct Shared {
+    std::optional<Database>
+        database;  // guarded by the registry's mutex. If it is absent, its next user opens it
     std::atomic<const Handle*> holder = nullptr;
     std::atomic<std::thread::id> thread;
   };
@@ -42,13 +49,14 @@ class Handle {
     std::pair<uint64_t, uint64_t>
         file;  // device and inode, since a program may delete a database and make it again
     bool read_only;
-    Database database;
-    std::shared_ptr<Turn> turn = std::make_shared<Turn>();
+    std::shared_ptr<Shared> shared = std::make_shared<Shared>();
     const char* journal_name = nullptr;
     const char* log_name = nullptr;
   };
 
  private:
+  void check_has_its_name() const;
+
   std::list<Entry>::iterator entry_;
 };
 

@@ -7,6 +7,7 @@
 
 #include "api/for_bindings.h"
 #include "common/environment.h"
+#include "sqlite/checkpoint.h"
 #include "sqlite/errors.h"
 #include "sqlite/files.h"
 
@@ -68,7 +69,8 @@ void MainFile::with_view(const auto& use) {
   if (snapshot_) return use(*snapshot_);
   if (level_ != SQLITE_LOCK_NONE)
     throw Error(Errc::io, path_ + ": this query's transaction could not be ended; run the query again");
-  Snapshot brief = connection_ == nullptr ? snapshot_needing_no_host(handle_.database()) : take_snapshot();
+  Database database = handle_.database();
+  Snapshot brief = connection_ == nullptr ? snapshot_needing_no_host(database) : take_snapshot();
   file_.open(brief);
   use(brief);
 }
@@ -169,6 +171,15 @@ bool MainFile::begin_reading_if_standby() {
   begin_reading();
   if (!is_standby()) snapshot_.reset();
   return snapshot_.has_value();
+}
+
+// Null for the main database, whose pragmas may be meant for all.
+const char* MainFile::attached_name() const {
+  for (int index = 1; const char* const name = sqlite3_db_name(*connection_, index); ++index) {
+    const char* const path = sqlite3_db_filename(*connection_, name);
+    if (path != nullptr && path == path_) return name;
+  }
+  return nullptr;
 }
 
 // That pragma is the whole connection's, but only one file hears it.
@@ -345,7 +356,12 @@ int MainFile::control(int operation, void* argument) {
       std::memcpy(&busy_handler_, argument, sizeof busy_handler_);
       return SQLITE_OK;
     case SQLITE_FCNTL_PRAGMA:
-      return pragmas_.answer(*connection_, static_cast<char**>(argument));
+      return pragmas_.answer(*connection_, static_cast<char**>(argument), attached_name());
+    case control_making_whole:
+      return handle_.try_make_whole() ? SQLITE_OK : SQLITE_BUSY;
+    case SQLITE_FCNTL_MMAP_SIZE:
+      *static_cast<sqlite3_int64*>(argument) = 0;
+      return SQLITE_OK;
     case SQLITE_FCNTL_HAS_MOVED:
       *static_cast<int*>(argument) = handle_.was_replaced() ? 1 : 0;
       return SQLITE_OK;

@@ -47,6 +47,7 @@ class MainFile {
   Snapshot take_snapshot();
   void begin_reading();
   bool begin_reading_if_standby();
+  const char* attached_name() const;
   bool is_query_only() const;
   JournalMode journal_mode() const;
   bool try_lock_as_reader(ClusterWait& wait);

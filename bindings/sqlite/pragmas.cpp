@@ -4,6 +4,8 @@
 #include <cstring>
 #include <initializer_list>
 
+#include "sqlite/checkpoint.h"
+
 namespace wharf::sqlite {
 namespace {
 
@@ -34,7 +36,7 @@ void Pragmas::set_journal_mode(const char* value) {
   }
 }
 
-int Pragmas::answer(sqlite3* connection, char** words) {
+int Pragmas::answer(sqlite3* connection, char** words, const char* schema) {
   if (is_own_pragma) return SQLITE_NOTFOUND;
   const char* const name = words[1];
   const char* const value = words[2];
@@ -49,6 +51,19 @@ int Pragmas::answer(sqlite3* connection, char** words) {
     if (const int code = value != nullptr ? apply_pragma(connection, "pragma secure_delete = on") : SQLITE_OK)
       return code;
     answer = "";  // our answers are text, and many languages take "0" for true
+  } else if (is_word(name, "wal_checkpoint")) {
+    const int code = make_files_whole(connection, schema, sqlite3_db_name, sqlite3_file_control);
+    // Our answers have one column, so a program could take "busy" for success. But a passive checkpoint promises nothing.
+    if (code == SQLITE_BUSY && !is_one_of(value, {"full", "restart", "truncate"})) {
+      answer = "1";
+    } else if (code != SQLITE_OK) {
+      if (code == SQLITE_BUSY)
+        words[0] =
+            sqlite3_mprintf("%s",
+                            "database is locked: its file needs its log while others use it, or while it has "
+                            "an archive or standbys; to copy it, use VACUUM INTO or `wharf backup`");
+      return code;
+    }
   } else if (is_word(name, "wharf_version")) {
     answer = WHARF_VERSION;
   } else if (is_word(name, "query_only") && value != nullptr) {

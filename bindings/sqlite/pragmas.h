@@ -12,7 +12,8 @@ namespace wharf::sqlite {
 class Pragmas {
  public:
   // For SQLITE_FCNTL_PRAGMA.
-  int answer(sqlite3* connection, char** words);
+  int answer(sqlite3* connection, char** words,
+             const char* schema);  // its name there, or null if it is the main one
   bool is_query_only() const { return query_only_; }
   JournalMode journal_mode() const { return journal_mode_; }
 

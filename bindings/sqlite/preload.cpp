@@ -2,7 +2,7 @@
 //
 // A program may load SQLite late and privately, as Python does. So each looks for the function that the dynamic linker
 // would have given its caller. A module that is loaded with RTLD_DEEPBIND, as PHP's are, is bound past them, so `dlopen`
-// prepares its SQLite.
+// prepares its SQLite. No VFS hears of SQLite's two calls for a checkpoint, so those are replaced too.
 #define SQLITE_CORE  // the names are the functions themselves here
 #include <dlfcn.h>
 
@@ -10,6 +10,7 @@
 #include <cstdio>
 #include <cstring>
 
+#include "sqlite/checkpoint.h"
 #include "sqlite/pager_modes.h"
 #include "sqlite/vfs.h"
 
@@ -93,6 +94,21 @@ int open_for(const void* return_address, const char* function, Name path, sqlite
   return real(path, connection, rest...);
 }
 
+// An extension calls through SQLite's table of functions, and is linked with no SQLite.
+int checkpoint_for(const void* return_address, sqlite3* connection, const char* schema, int mode, int* logged,
+                   int* copied) {
+  const Library caller(return_address), served(sqlite3_api);
+  const Library& sqlite = caller.find("sqlite3_wal_checkpoint_v2") != nullptr ? caller : served;
+  auto* const real =
+      reinterpret_cast<decltype(sqlite3_wal_checkpoint_v2)*>(sqlite.find("sqlite3_wal_checkpoint_v2"));
+  auto* const name_at = reinterpret_cast<decltype(sqlite3_db_name)*>(sqlite.find("sqlite3_db_name"));
+  auto* const control =
+      reinterpret_cast<decltype(sqlite3_file_control)*>(sqlite.find("sqlite3_file_control"));
+  const int code = real != nullptr ? real(connection, schema, mode, logged, copied) : SQLITE_ERROR;
+  return code != SQLITE_OK || name_at == nullptr ? code
+                                                 : make_files_whole(connection, schema, name_at, control);
+}
+
 [[gnu::noinline]] decltype(dlopen)* next_dlopen() {
   return reinterpret_cast<decltype(dlopen)*>(dlsym(RTLD_NEXT, "dlopen"));
 }
@@ -113,6 +129,7 @@ void* load_deeply_bound(const char* path, int flags) noexcept {
 }  // namespace
 }  // namespace wharf::sqlite
 
+using wharf::sqlite::checkpoint_for;
 using wharf::sqlite::open_for;
 
 [[gnu::visibility("default")]] int sqlite3_open(const char* filename, sqlite3** ppDb) {
@@ -126,6 +143,15 @@ using wharf::sqlite::open_for;
 [[gnu::visibility("default")]] int sqlite3_open_v2(const char* filename, sqlite3** ppDb, int flags,
                                                    const char* zVfs) {
   return open_for(__builtin_return_address(0), "sqlite3_open_v2", filename, ppDb, flags, zVfs);
+}
+
+[[gnu::visibility("default")]] int sqlite3_wal_checkpoint(sqlite3* db, const char* zDb) {
+  return checkpoint_for(__builtin_return_address(0), db, zDb, SQLITE_CHECKPOINT_PASSIVE, nullptr, nullptr);
+}
+
+[[gnu::visibility("default")]] int sqlite3_wal_checkpoint_v2(sqlite3* db, const char* zDb, int eMode,
+                                                             int* pnLog, int* pnCkpt) {
+  return checkpoint_for(__builtin_return_address(0), db, zDb, eMode, pnLog, pnCkpt);
 }
 
 // The dynamic linker takes its search path and $ORIGIN from the return address. So this ends in a jump in

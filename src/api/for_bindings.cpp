@@ -24,6 +24,11 @@ bool may_be_database(uint64_t file_bytes, const std::array<char, 16>& start) {
   return may_be_database(file_bytes, ByteSpan(start));
 }
 
+bool is_whole_without_log(Database& database) {
+  const FileSet& files = Database::State::engine_behind(database).pager().files();
+  return !read_file_header(files.main_reader()).value().needs_log();
+}
+
 // Even a local snapshot may wait for the cluster's word on the host's last commits.
 Snapshot snapshot_needing_no_host(Database& database) {
   return database.snapshot(Freshness::at_least(Ticket()));

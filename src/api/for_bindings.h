@@ -18,6 +18,9 @@ void check_interrupted(Database& database);
 // then its first bytes, with zeros past the end.
 bool may_be_database(uint64_t file_bytes, const std::array<char, 16>& start);
 
+// False while a copy of the main file alone would be refused. A last close makes it whole, until the next commit.
+bool is_whole_without_log(Database& database);
+
 // For an open, which shows no row. The first needs no other host, and the second is that if the handle has local reads.
 Snapshot snapshot_needing_no_host(Database& database);
 Snapshot snapshot_for_open(Database& database);

@@ -41,6 +41,16 @@ assert ctypes.CDLL('./plugin.so').try_open() == 0"
     'delete from t where id = 2'
   same "$(preloaded sqlite3 new.db 'select count(*) from t')" 3
 
+  cc -x c - -lsqlite3 -o copier <<<'#include <sqlite3.h>
+    #include <stdlib.h>
+    int main(void) {
+      sqlite3* db;
+      return sqlite3_open("live.db", &db) || sqlite3_exec(db, "create table t as select 7", 0, 0, 0) ||
+             sqlite3_wal_checkpoint_v2(db, 0, SQLITE_CHECKPOINT_TRUNCATE, 0, 0) || system("cp live.db copy.db") || sqlite3_close(db);
+    }'
+  preloaded ./copier
+  same "$(preloaded sqlite3 copy.db 'select * from t')" 7
+
   # A module that is bound straight to SQLite, as Debian's PHP has, is served too. The sanitizers refuse to load one.
   [[ -z ${LD_PRELOAD:-} ]] || return 0
   mkdir modules

@@ -1,5 +1,6 @@
 // SQL gives the same answers on Wharf as on SQLite's own files.
 #include <fstream>
+#include <thread>
 
 #include "bindings/sqlite_fixture.h"
 #include "wharf/operations.h"
@@ -186,6 +187,57 @@ TEST_F(Sql, RowsThatItDidNotWriteAreRefused) {
   const Table pages = database.table("sqlite.pages");
   database.update([&](Transaction& writer) { writer.erase(pages, ""); });
   EXPECT_EQ(code_of(sql, "create table u(n)"), SQLITE_IOERR_LOCK);
+}
+
+TEST_F(Sql, MmapSizeAnswersZero) {
+  EXPECT_EQ(connect().text("pragma mmap_size = 1000000"), "0");
+  EXPECT_EQ(connect().text("pragma mmap_size"), "0");
+}
+
+TEST_F(Sql, AfterACheckpointTheMainFileAloneIsAWholeCopy) {
+  SqlConnection sql = connect(), idle = connect();
+  sql.run("attach '" + dir_.file("second") + "' as second; create table second.u(n)");
+  int64_t round = 0;
+  for (const std::string mode : {"passive", "full", "restart", "truncate"}) {
+    idle.run("update t set n = n + 1");
+    sql.run("insert into u values(1)");
+    EXPECT_EQ(sql.text("pragma wal_checkpoint(" + mode + ")"), "0");
+    std::filesystem::copy_file(dir_.file(), dir_.file(mode));
+    std::filesystem::copy_file(dir_.file("second"), dir_.file(mode + "2"));
+    EXPECT_EQ(SqlConnection(dir_.file(mode + "2")).number("select count(*) from u"), ++round);
+    EXPECT_EQ(SqlConnection(dir_.file(mode)).number("select sum(n) from t"), round * 1000);
+  }
+}
+
+TEST_F(Sql, ACheckpointThatCannotMakeTheFileWholeSaysSo) {
+  SqlConnection sql = connect();
+  sql.run("update t set n = 1");
+  Database other = Database::open(dir_.file());
+  EXPECT_EQ(code_of(sql, "pragma wal_checkpoint(truncate)"), SQLITE_BUSY);
+  EXPECT_EQ(sql.text("pragma wal_checkpoint"), "1");
+  other.close();
+  const SqlConnection writer = connect();
+  writer.run("begin; update t set n = 2");
+  EXPECT_EQ(code_of(sql, "pragma wal_checkpoint(full)"), SQLITE_BUSY);
+  writer.run("commit");
+  EXPECT_EQ(code_of(sql, "pragma wal_checkpoint(full)"), SQLITE_OK);
+  EXPECT_EQ(sum(), 2000);
+}
+
+TEST_F(Sql, CheckpointsBesideWritingThreadsLoseNothing) {
+  {
+    const std::jthread keeper([&](const std::stop_token& stop) {
+      for (const SqlConnection sql = connect(); !stop.stop_requested();)
+        EXPECT_EQ(code_of(sql, "pragma wal_checkpoint"), SQLITE_OK);
+    });
+    const auto write = [&] {
+      const SqlConnection sql = connect();
+      for (int count = 0; count < 30; ++count)
+        EXPECT_EQ(code_of(sql, "update t set n = n + 1 where id = 1"), SQLITE_OK);
+    };
+    const std::jthread first(write), second(write);
+  }
+  EXPECT_EQ(sum(), 60);
 }
 
 }  // namespace
