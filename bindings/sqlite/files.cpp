@@ -8,12 +8,14 @@
 namespace wharf::sqlite {
 namespace {
 
-constexpr int control_finding_file = 0x77686172;  // far above SQLite's own
-constexpr size_t kept_journal_bytes = 1 << 20;
 constexpr Bytes mark_after_super_journal = "\xd9\xd5\x05\xf9\x20\xa1\x63\xd7";
 
 MainFile& main_of(sqlite3_file* file) {
   return *static_cast<File*>(file)->main;
+}
+
+void note_call(sqlite3_file* file) {
+  if (MainFile* const main = static_cast<File*>(file)->main) main->note_call();
 }
 
 constexpr sqlite3_io_methods main_methods{
@@ -50,26 +52,21 @@ constexpr sqlite3_io_methods main_methods{
     .xCheckReservedLock = [](sqlite3_file*, int* is_held) { return *is_held = 0, SQLITE_OK; },
     .xFileControl =
         [](sqlite3_file* file, int operation, void* argument) {
-          if (operation == control_finding_file)
-            return *static_cast<sqlite3_file**>(argument) = file, SQLITE_OK;
           return guarded(SQLITE_IOERR, [&] { return main_of(file).control(operation, argument); });
         },
     .xSectorSize = [](sqlite3_file*) { return 512; },
     .xDeviceCharacteristics =
         [](sqlite3_file* file) {
-          main_of(file).note_call();  // the only one that a rollback is sure to make
+          note_call(file);  // the only one that a rollback is sure to make
           return SQLITE_IOCAP_SAFE_APPEND | SQLITE_IOCAP_SEQUENTIAL | SQLITE_IOCAP_POWERSAFE_OVERWRITE;
         }};
 
-int close_journal(sqlite3_file* file) {
-  std::string& journal = main_of(file).journal();
-  if (journal.capacity() > kept_journal_bytes) std::string().swap(journal);
-  journal.clear();
-  return SQLITE_OK;
+std::string& journal_of(sqlite3_file* file) {
+  return *static_cast<File*>(file)->journal;
 }
 
 int read_journal(sqlite3_file* file, void* out, int bytes, sqlite3_int64 offset) {
-  const std::string& journal = main_of(file).journal();
+  const std::string& journal = journal_of(file);
   std::memset(out, 0, bytes);
   const size_t copied =
       journal.copy(static_cast<char*>(out), bytes, std::min<size_t>(offset, journal.size()));
@@ -81,7 +78,7 @@ int read_journal(sqlite3_file* file, void* out, int bytes, sqlite3_int64 offset)
 int write_journal(sqlite3_file* file, const void* from, int bytes, sqlite3_int64 offset) {
   if (Bytes(static_cast<const char*>(from), bytes) == mark_after_super_journal) return SQLITE_OK;
   return guarded(SQLITE_IOERR_WRITE, [&] {
-    std::string& journal = main_of(file).journal();
+    std::string& journal = journal_of(file);
     journal.resize(std::max<size_t>(journal.size(), offset));
     journal.replace(offset, bytes, static_cast<const char*>(from), bytes);
     return SQLITE_OK;
@@ -90,15 +87,15 @@ int write_journal(sqlite3_file* file, const void* from, int bytes, sqlite3_int64
 
 constexpr sqlite3_io_methods journal_methods = [] {
   sqlite3_io_methods methods = main_methods;
-  methods.xClose = close_journal;
+  methods.xClose = [](sqlite3_file* file) { return delete &journal_of(file), SQLITE_OK; };
   methods.xRead = read_journal;
   methods.xWrite = write_journal;
   methods.xTruncate = [](sqlite3_file* file, sqlite3_int64 size) {
-    return guarded(SQLITE_IOERR_TRUNCATE, [&] { return main_of(file).journal().resize(size), SQLITE_OK; });
+    return guarded(SQLITE_IOERR_TRUNCATE, [&] { return journal_of(file).resize(size), SQLITE_OK; });
   };
   methods.xFileSize = [](sqlite3_file* file, sqlite3_int64* size) {
-    main_of(file).note_call();  // as a rollback begins
-    return *size = std::ssize(main_of(file).journal()), SQLITE_OK;
+    note_call(file);  // as a rollback begins
+    return *size = std::ssize(journal_of(file)), SQLITE_OK;
   };
   methods.xLock = methods.xUnlock = [](sqlite3_file*, int) { return SQLITE_OK; };
   methods.xFileControl = [](sqlite3_file*, int, void*) { return SQLITE_NOTFOUND; };
@@ -108,13 +105,7 @@ constexpr sqlite3_io_methods journal_methods = [] {
 }  // namespace
 
 void open_main_file(const char* path, int flags, sqlite3_file* file) {
-  *static_cast<File*>(file) = {{&main_methods}, new MainFile(path, flags)};
-}
-
-sqlite3_file* wharf_file_in(sqlite3_file* main) {
-  sqlite3_file* found = nullptr;
-  main->pMethods->xFileControl(main, control_finding_file, static_cast<void*>(&found));
-  return found;
+  *static_cast<File*>(file) = {{&main_methods}, new MainFile(path, flags), nullptr};
 }
 
 // A file control would take the main database's mutex, and to wait for that SQLite lets go of the calling file's.
@@ -125,8 +116,8 @@ MainFile* main_file_of(sqlite3* connection) {
   return main->pMethods == &main_methods ? &main_of(main) : nullptr;
 }
 
-void open_journal(sqlite3_file* main, sqlite3_file* file) {
-  *static_cast<File*>(file) = {{&journal_methods}, &main_of(main)};
+void open_journal(MainFile* main, sqlite3_file* file) {
+  *static_cast<File*>(file) = {{&journal_methods}, main, new std::string};
 }
 
 }  // namespace wharf::sqlite

@@ -1,7 +1,7 @@
 // The two kinds of file that the VFS gives SQLite.
 #pragma once
 
-#include <cstddef>
+#include <string>
 
 #include "sqlite/api.h"
 
@@ -11,13 +11,17 @@ class MainFile;
 
 // What SQLite allocates for each.
 struct File : sqlite3_file {
-  MainFile* main;
+  MainFile* main;        // a journal's may be null
+  std::string* journal;  // serves only savepoints and rollbacks, so it need not outlive the process
 };
 
+// For SQLite's calls that find a URI's parameters. They read around the name, and a wrapping VFS may have copied a plain one.
+inline const char* uri_of(const char* path, int flags) {
+  return (flags & SQLITE_OPEN_URI) != 0 ? path : nullptr;
+}
+
 void open_main_file(const char* path, int flags, sqlite3_file* file);
-sqlite3_file* wharf_file_in(
-    sqlite3_file* main);  // which a program's own VFS may wrap; null if it is not on Wharf
 MainFile* main_file_of(sqlite3* connection);  // null unless its main database is on Wharf
-void open_journal(sqlite3_file* main, sqlite3_file* file);
+void open_journal(MainFile* main, sqlite3_file* file);
 
 }  // namespace wharf::sqlite

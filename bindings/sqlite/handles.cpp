@@ -21,6 +21,8 @@ namespace {
 // For recovery, room in the log and flushes. SQLite's programs expect a slow disk to be waited for.
 constexpr std::chrono::seconds disk_timeout{30};
 
+constexpr std::string_view journal_ending = "-journal";
+
 struct Registry {
   Registry();
   std::mutex mutex;
@@ -41,6 +43,11 @@ Registry::Registry() {
 std::pair<uint64_t, uint64_t> file_at(const std::string& path) {
   struct stat status {};
   return stat(path.c_str(), &status) == 0 ? std::pair(status.st_dev, status.st_ino) : std::pair(0UL, 0UL);
+}
+
+bool was_replaced(const Handle::Entry& entry) {
+  const auto file = file_at(entry.path);
+  return file != entry.file && file != decltype(file){};
 }
 
 std::optional<Handle::Entry> find_open(const std::string& path, bool read_only) {
@@ -70,15 +77,20 @@ std::optional<Database> take_database(Handle::Shared& shared) {
 
 }  // namespace
 
-Handle::Handle(const char* path, bool read_only, bool create) {
+Handle::Handle(MainFile& file, const char* path, int flags) {
+  const bool read_only = (flags & SQLITE_OPEN_READONLY) != 0;
   std::optional<Entry> entry = find_open(path, read_only);
   if (!entry) {
-    const Database database = open_database(path, read_only, create);
+    const Database database = open_database(path, read_only, (flags & SQLITE_OPEN_CREATE) != 0);
     entry = {path, file_at(path), read_only};
     entry->shared->database = database;
   }
-  entry->journal_name = sqlite3_filename_journal(path);
-  entry->log_name = sqlite3_filename_wal(path);
+  entry->owner = &file;
+  // SQLite keeps the names one after the other, with a URI's parameters and a zero after the first. Nothing is read
+  // there, since a wrapper's copy has none of that.
+  entry->journal_name =
+      (flags & SQLITE_OPEN_URI) != 0 ? sqlite3_filename_journal(path) : path + entry->path.size() + 2;
+  entry->log_name = entry->journal_name + entry->path.size() + journal_ending.size() + 1;
   const std::lock_guard lock(registry().mutex);
   entry_ = registry().entries.insert(registry().entries.begin(), *entry);
 }
@@ -143,15 +155,22 @@ bool Handle::this_thread_is_writing() const {
 }
 
 bool Handle::was_replaced() const {
-  const auto file = file_at(entry_->path);
-  return file != entry_->file && file != decltype(file){};
+  return sqlite::was_replaced(*entry_);
 }
 
-bool Handle::names_a_journal(const char* name) {
+std::optional<MainFile*> Handle::owner_of_journal(const char* name) {
   const std::lock_guard lock(registry().mutex);
-  return std::ranges::any_of(registry().entries, [&](const Entry& entry) {
-    return name == entry.journal_name || name == entry.log_name;
-  });
+  const Entry* namesake = nullptr;
+  const std::string_view text = name;
+  for (const Entry& entry : registry().entries) {
+    if (!text.starts_with(entry.path)) continue;
+    const std::string_view ending = text.substr(entry.path.size());
+    if (ending != journal_ending && ending != "-wal") continue;
+    if (name == entry.journal_name || name == entry.log_name) return entry.owner;
+    if (namesake == nullptr) namesake = &entry;  // the latest
+  }
+  if (namesake == nullptr || sqlite::was_replaced(*namesake)) return std::nullopt;
+  return nullptr;
 }
 
 }  // namespace wharf::sqlite

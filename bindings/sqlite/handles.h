@@ -12,11 +12,12 @@
 
 namespace wharf::sqlite {
 
+class MainFile;
+
 // One connection's share.
 class Handle {
  public:
-  // `path` is the very pointer that SQLite gave to xOpen.
-  Handle(const char* path, bool read_only, bool create);
+  Handle(MainFile& file, const char* path, int flags);  // as xOpen got them
   Handle(const Handle&) = delete;
   Handle& operator=(const Handle&) = delete;
   ~Handle();  // reports a failure to close, which SQLite would ignore
@@ -32,9 +33,10 @@ class Handle {
 
   bool was_replaced() const;  // whether another file has its name by now
 
-  // Whether SQLite means the journal or log of one of our connections, which have no such files. It goes by the pointer,
-  // since another connection may use the same name for a file of SQLite's own.
-  static bool names_a_journal(const char* name);
+  // Empty unless SQLite means the journal or log of one of our connections, which have no such files. It goes by the pointer,
+  // since a file of SQLite's own may have taken the database's name. A VFS that wraps ours may pass on a copy, though.
+  // That goes by its text, and gives null for the connection.
+  static std::optional<MainFile*> owner_of_journal(const char* name);
 
   // What the connections to one file share.
   struct Shared {
@@ -50,6 +52,7 @@ class Handle {
         file;  // device and inode, since a program may delete a database and make it again
     bool read_only;
     std::shared_ptr<Shared> shared = std::make_shared<Shared>();
+    MainFile* owner = nullptr;
     const char* journal_name = nullptr;
     const char* log_name = nullptr;
   };

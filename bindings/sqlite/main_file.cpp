@@ -30,13 +30,13 @@ constexpr int wait_growth = 4;
 MainFile::MainFile(const char* path, int flags)
     : path_(path),
       read_only_((flags & SQLITE_OPEN_READONLY) != 0),
-      handle_(path, read_only_, (flags & SQLITE_OPEN_CREATE) != 0),
+      handle_(*this, path, flags),
       file_(path_),
       caches_(path_),
       modes_(path),
       locks_(path_) {
   locks_.open();
-  const bool never_locks = sqlite3_uri_boolean(path, "immutable", 0) != 0;
+  const bool never_locks = sqlite3_uri_boolean(uri_of(path, flags), "immutable", 0) != 0;
   if (never_locks) file_.open(snapshot_.emplace(take_snapshot()));
 }
 

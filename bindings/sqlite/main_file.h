@@ -40,8 +40,6 @@ class MainFile {
   int control(int operation, void* argument);
   void note_call();
 
-  std::string& journal() { return journal_; }
-
  private:
   int begin();
   Snapshot take_snapshot();
@@ -82,7 +80,6 @@ class MainFile {
   bool has_explained_busy_ = false;
   int level_ = SQLITE_LOCK_NONE;
   std::optional<std::chrono::steady_clock::time_point> guessed_at_;  // that this transaction will write
-  std::string journal_;  // serves only savepoints and rollbacks, so it need not outlive the process
 };
 
 }  // namespace wharf::sqlite

@@ -89,15 +89,32 @@ bool is_trying_flags() {
 }
 
 PagerModes::PagerModes(const char* path)
-    : path_(path), starts_exclusive_(was_built_with("DEFAULT_LOCKING_MODE=1")) {}
+    : path_(path), text_(path), starts_exclusive_(was_built_with("DEFAULT_LOCKING_MODE=1")) {}
+
+void PagerModes::find_pagers_name(sqlite3* connection) {
+  const char* copied = nullptr;
+  int matches = 0;
+  for (int index = 0; const char* const schema = sqlite3_db_name(connection, index); ++index) {
+    const char* const name = sqlite3_db_filename(connection, schema);
+    if (name == path_) {
+      pagers_name_ = name;
+      return;
+    }
+    if (name == nullptr || name != text_) continue;
+    copied = name;
+    ++matches;
+  }
+  if (matches == 1) pagers_name_ = copied;
+}
 
 bool PagerModes::try_watch() {
   static std::atomic<bool> have_worked = false;
   if (is_trying) return true;  // the program's automatic extensions may attach a file to the trial
-  PagerFlags* const flags = pager_of(path_);
+  if (pagers_name_ == nullptr) return false;
+  PagerFlags* const flags = pager_of(pagers_name_);
   if (!have_worked) {
     is_trying = true;
-    const bool work = flags_work(reinterpret_cast<uintptr_t>(sqlite3_database_file_object(path_)) -
+    const bool work = flags_work(reinterpret_cast<uintptr_t>(sqlite3_database_file_object(pagers_name_)) -
                                  reinterpret_cast<uintptr_t>(flags));
     is_trying = false;
     if (!work) return false;
@@ -110,20 +127,26 @@ bool PagerModes::try_watch() {
 }
 
 void PagerModes::note_connection() {
-  if (has_connection_.exchange(true)) try_watch();
+  if (!has_connection_.exchange(true)) return;
+  is_shared_ = true;
+  try_watch();
 }
 
 void PagerModes::note_lock(sqlite3* connection) {
+  if (pagers_name_ == nullptr) {
+    find_pagers_name(connection);
+    if (is_shared_) try_watch();
+  }
+  constexpr int first_attached = 2;
   if (!starts_exclusive_ &&
-      (sqlite3_db_filename(connection, nullptr) == path_ || main_file_of(connection) != nullptr))
+      (sqlite3_db_name(connection, first_attached) == nullptr ||
+       sqlite3_db_filename(connection, nullptr) == pagers_name_ || main_file_of(connection) != nullptr))
     return;
   if (try_watch()) return;
-  throw Error(
-      Errc::invalid_argument,
-      std::string(path_) +
-          (starts_exclusive_
-               ? ": build SQLite without SQLITE_DEFAULT_LOCKING_MODE=1"
-               : ": with this build of SQLite, it can be attached only to a main database that is on Wharf"));
+  throw Error(Errc::invalid_argument,
+              text_ + (starts_exclusive_ ? ": build SQLite without SQLITE_DEFAULT_LOCKING_MODE=1"
+                                         : ": with this build of SQLite or this VFS, it can be attached only "
+                                           "to a main database that is on Wharf"));
 }
 
 void PagerModes::apply() {
@@ -156,9 +179,9 @@ void PagerModes::note_write_lock() {
 void PagerModes::check_journal() {
   const std::lock_guard lock(mutex_);
   if (flags_ == nullptr || flags_->journal_mode != journal_off) return;
-  throw Error(Errc::invalid_argument,
-              std::string(path_) +
-                  ": journal_mode=OFF was set inside this transaction, so nothing was stored; run it again");
+  throw Error(
+      Errc::invalid_argument,
+      text_ + ": journal_mode=OFF was set inside this transaction, so nothing was stored; run it again");
 }
 
 }  // namespace wharf::sqlite

@@ -11,6 +11,7 @@
 
 #include <atomic>
 #include <mutex>
+#include <string>
 
 #include "sqlite/api.h"
 
@@ -35,14 +36,19 @@ class PagerModes {
   void set_sealed(bool is_sealed);
 
  private:
+  void find_pagers_name(sqlite3* connection);
   bool try_watch();
   void apply();
 
-  const char* path_;
+  const char* path_;  // only to compare
+  std::string text_;
+  std::atomic<const char*> pagers_name_ =
+      nullptr;  // the same pointer, unless a wrapping VFS has passed on a copy
   bool starts_exclusive_;
   std::mutex mutex_;  // SQLite names a new connection without the shared cache's mutex
   PagerFlags* flags_ = nullptr;
   std::atomic<bool> has_connection_ = false;
+  std::atomic<bool> is_shared_ = false;
   bool is_sealed_ = false;
 };
 

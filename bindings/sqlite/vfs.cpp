@@ -25,12 +25,13 @@ sqlite3_vfs wharf_vfs;
 
 // It reads through SQLite, since closing a descriptor of our own would drop the locks of this process's connections.
 // An encrypted SQLite file has no mark to go by, so this is true of any file that is not Wharf's.
-bool may_be_sqlite_file(const char* path, sqlite3_file* file) {
+bool may_be_sqlite_file(const char* path, sqlite3_file* file, int flags) {
   if (access(path, R_OK) != 0) return false;
   sqlite3_int64 size = 0;
   std::array<char, 16> start{};
-  int code = system_vfs->xOpen(system_vfs, path, file,
-                               SQLITE_OPEN_MAIN_DB | SQLITE_OPEN_READONLY | SQLITE_OPEN_URI, nullptr);
+  int code =
+      system_vfs->xOpen(system_vfs, path, file,
+                        SQLITE_OPEN_MAIN_DB | SQLITE_OPEN_READONLY | (flags & SQLITE_OPEN_URI), nullptr);
   if (code == SQLITE_OK) code = file->pMethods->xFileSize(file, &size);
   if (code == SQLITE_OK) code = file->pMethods->xRead(file, start.data(), start.size(), 0);
   if (file->pMethods != nullptr) file->pMethods->xClose(file);
@@ -48,14 +49,15 @@ int create_empty(const char* path, sqlite3_file* file, int flags) {
 
 // As the default VFS it meets every database of the program and its libraries, so it leaves SQLite's files to SQLite.
 int open_database(const char* path, sqlite3_file* file, int flags, int* granted) {
-  if (may_be_sqlite_file(path, file)) {
-    if (sqlite3_vfs_find(nullptr) == &wharf_vfs && sqlite3_uri_parameter(path, "vfs") == nullptr)
+  if (may_be_sqlite_file(path, file, flags)) {
+    if (sqlite3_vfs_find(nullptr) == &wharf_vfs &&
+        sqlite3_uri_parameter(uri_of(path, flags), "vfs") == nullptr)
       return system_vfs->xOpen(system_vfs, path, file, flags, granted);
     throw Error(Errc::incompatible,
                 std::string(path) +
                     ": is not a Wharf database; if it is a SQLite file, convert it with `wharf import`");
   }
-  if (sqlite3_uri_boolean(path, "nolock", 0) != 0)
+  if (sqlite3_uri_boolean(uri_of(path, flags), "nolock", 0) != 0)
     throw Error(Errc::invalid_argument,
                 std::string(path) + ": transactions need SQLite's locks; leave out nolock=1");
   if ((flags & SQLITE_OPEN_CREATE) != 0 && eaccess(path, F_OK) != 0 && should_create_database(path)) {
@@ -75,11 +77,10 @@ int open(sqlite3_vfs* /*vfs*/, const char* path, sqlite3_file* file, int flags, 
   if (path != nullptr && (flags & SQLITE_OPEN_MAIN_DB) != 0)
     return guarded(SQLITE_CANTOPEN, [&] { return open_database(path, file, flags, granted); });
   const bool is_journal = path != nullptr && (flags & (SQLITE_OPEN_MAIN_JOURNAL | SQLITE_OPEN_WAL)) != 0;
-  if (sqlite3_file* const main = is_journal ? wharf_file_in(sqlite3_database_file_object(path)) : nullptr) {
+  if (const std::optional<MainFile*> main = is_journal ? Handle::owner_of_journal(path) : std::nullopt) {
     if ((flags & SQLITE_OPEN_WAL) != 0) return SQLITE_CANTOPEN;  // commits there would not be in the database
-    open_journal(main, file);
     if (granted != nullptr) *granted = flags;
-    return SQLITE_OK;
+    return guarded(SQLITE_CANTOPEN, [&] { return open_journal(*main, file), SQLITE_OK; });
   }
   return system_vfs->xOpen(system_vfs, path, file, flags, granted);
 }
@@ -103,11 +104,11 @@ void make_vfs() {
   wharf_vfs.xOpen = open;
   wharf_vfs.xFullPathname = full_pathname;
   wharf_vfs.xDelete = [](sqlite3_vfs*, const char* path, int syncs) {
-    return Handle::names_a_journal(path) ? SQLITE_OK : system_vfs->xDelete(system_vfs, path, syncs);
+    return Handle::owner_of_journal(path) ? SQLITE_OK : system_vfs->xDelete(system_vfs, path, syncs);
   };
   wharf_vfs.xAccess = [](sqlite3_vfs*, const char* path, int kind, int* result) {
     *result = 0;
-    return Handle::names_a_journal(path) ? SQLITE_OK : system_vfs->xAccess(system_vfs, path, kind, result);
+    return Handle::owner_of_journal(path) ? SQLITE_OK : system_vfs->xAccess(system_vfs, path, kind, result);
   };
   wharf_vfs.xSleep = [](sqlite3_vfs*, int microseconds) {
     return BusyHandler::skips_sleep(microseconds) ? microseconds

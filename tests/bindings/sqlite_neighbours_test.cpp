@@ -8,6 +8,7 @@
 #include <cstring>
 #include <fstream>
 #include <future>
+#include <list>
 
 #include "bindings/sqlite_fixture.h"
 #include "wharf/wharf.h"
@@ -408,6 +409,42 @@ TEST_F(Neighbours, TheDefaultVfsLeavesEveryFileThatIsNotWharfsToSqlite) {
     EXPECT_STREQ(found, vfs);
     sqlite3_free(found);
   }
+  sqlite3_vfs_register(sqlite3_vfs_find("unix"), 1);
+}
+
+// What lies around a copy is not what SQLite keeps around its own names.
+const char* copy_of(const char* name) {
+  static std::list<std::string> copies;
+  return name != nullptr ? copies.emplace_back(std::string(64, '\1') + name).c_str() + 64 : nullptr;
+}
+
+TEST_F(Neighbours, AWrappingVfsMayPassOnCopiesOfNames) {
+  static sqlite3_vfs* const ours = sqlite3_vfs_find("wharf");
+  static sqlite3_vfs wrapper = *ours;
+  wrapper.zName = "copier";
+  wrapper.xOpen = [](sqlite3_vfs*, const char* path, auto... rest) {
+    return ours->xOpen(ours, copy_of(path), rest...);
+  };
+  wrapper.xAccess = [](sqlite3_vfs*, const char* path, auto... rest) {
+    return ours->xAccess(ours, copy_of(path), rest...);
+  };
+  wrapper.xDelete = [](sqlite3_vfs*, const char* path, int syncs) {
+    return ours->xDelete(ours, copy_of(path), syncs);
+  };
+  sqlite3_vfs_register(&wrapper, 0);
+  sqlite3_vfs_register(ours, 1);
+  SqlConnection(dir_.file("plain"), "unix").run("create table t(n); insert into t values(0)");
+  for (const std::string& path : {dir_.file("plain"), dir_.file()}) {
+    SqlConnection sql(path, "copier");
+    sql.run("update t set n = 1; pragma cache_size = 5; begin; update t set n = 2");
+    EXPECT_EQ(fs::exists(path + "-journal"), path != dir_.file());
+    sql.run("rollback");
+    EXPECT_EQ(sql.number("select max(n) from t"), 1);
+  }
+  SqlConnection guest(":memory:", "copier");
+  guest.run("pragma locking_mode = exclusive; attach '" + dir_.file() + "' as ours; select n from t");
+  connect(0).run("update t set n = 3");
+  EXPECT_EQ(guest.number("select sum(n) from t"), 3000);
   sqlite3_vfs_register(sqlite3_vfs_find("unix"), 1);
 }
 
