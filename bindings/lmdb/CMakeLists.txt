@@ -5,7 +5,7 @@ if(NOT lmdb_include_directory)
 endif()
 
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
-add_library(wharf_lmdb SHARED ${sources})
+add_library(wharf_lmdb SHARED ${sources} ../common/at_exit.cpp ../common/allocator_probe.cpp)
 embed_engine(wharf_lmdb)
 target_link_libraries(wharf_lmdb PRIVATE ${CMAKE_DL_LIBS})
 target_include_directories(wharf_lmdb SYSTEM PUBLIC ${lmdb_include_directory})

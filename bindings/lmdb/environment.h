@@ -4,10 +4,10 @@
 #include <atomic>
 #include <mutex>
 
+#include "common/shards.h"
 #include "lmdb/files.h"
 #include "lmdb/real_lmdb.h"
 #include "lmdb/scratch.h"
-#include "lmdb/shards.h"
 #include "lmdb/space.h"
 
 namespace wharf::lmdb {
@@ -54,7 +54,7 @@ struct MDB_env : wharf::lmdb::OwnHandle {
 
   MDB_env* real = nullptr;                           // if it is in LMDB's own format
   std::atomic<wharf::Database*> database = nullptr;  // one of the two below
-  std::optional<wharf::lmdb::CountedAsOpen> counted;
+  std::optional<wharf::CountedAsOpen> counted;
   std::optional<wharf::Database> named_database;
   std::optional<wharf::lmdb::ScratchFolder> scratch_folder;
   std::optional<wharf::Database> scratch_database;
@@ -72,7 +72,7 @@ struct MDB_env : wharf::lmdb::OwnHandle {
 
   // Read transactions that are not reset. A thread counts one apart, so that threads share no cache line.
   std::atomic<size_t> readers = 0;
-  wharf::lmdb::ShardCounts first_readers{};
+  wharf::ShardCounts first_readers{};
 
   std::mutex handles_mutex;  // also for the move to scratch files, and for Files::descriptor
   std::vector<wharf::lmdb::Handle> handles;

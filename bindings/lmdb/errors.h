@@ -9,7 +9,7 @@
 #include <string>
 #include <type_traits>
 
-#include "lmdb/at_exit.h"
+#include "common/at_exit.h"
 
 namespace wharf::lmdb {
 

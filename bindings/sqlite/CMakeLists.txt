@@ -1,7 +1,7 @@
 find_package(SQLite3 3.39 REQUIRED)
 
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
-add_library(wharf_sqlite MODULE ${sources})
+add_library(wharf_sqlite MODULE ${sources} ../common/at_exit.cpp ../common/allocator_probe.cpp)
 embed_engine(wharf_sqlite)
 target_link_libraries(wharf_sqlite PRIVATE ${CMAKE_DL_LIBS})
 target_include_directories(wharf_sqlite SYSTEM PRIVATE ${SQLite3_INCLUDE_DIRS})

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "common/at_exit.h"
+
 namespace wharf::sqlite {
 namespace {
 
@@ -15,6 +17,7 @@ thread_local std::chrono::nanoseconds* skipped = nullptr;
 }  // namespace
 
 std::chrono::nanoseconds BusyHandler::more_time() const {
+  if (time_before_exit() == 0ns) return 0ns;
   std::chrono::nanoseconds time{};
   std::chrono::nanoseconds* const outer = std::exchange(skipped, &time);
   for (auto before = time; time < wait_min && function != nullptr && function(argument) != 0; before = time) {

@@ -3,6 +3,7 @@
 
 #include <exception>
 
+#include "common/at_exit.h"
 #include "sqlite/api.h"
 
 namespace wharf::sqlite {
@@ -13,6 +14,7 @@ int report_current_exception(int io_error) noexcept;
 
 // `call` returns a code.
 int guarded(int io_error, const auto& call) {
+  const InCall in_call;
   try {
     return call();
   } catch (const std::exception&) {

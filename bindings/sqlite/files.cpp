@@ -20,7 +20,11 @@ void note_call(sqlite3_file* file) {
 
 constexpr sqlite3_io_methods main_methods{
     .iVersion = 1,
-    .xClose = [](sqlite3_file* file) { return delete &main_of(file), SQLITE_OK; },
+    .xClose =
+        [](sqlite3_file* file) {
+          const InCall in_call;
+          return delete &main_of(file), SQLITE_OK;
+        },
     .xRead =
         [](sqlite3_file* file, void* out, int bytes, sqlite3_int64 offset) {
           return guarded(SQLITE_IOERR_READ, [&] {

@@ -14,6 +14,7 @@
 #include "common/label.h"
 #include "sqlite/cluster_wait.h"
 #include "sqlite/errors.h"
+#include "sqlite/main_file.h"
 
 namespace wharf::sqlite {
 namespace {
@@ -86,6 +87,7 @@ Handle::Handle(MainFile& file, const char* path, int flags) {
     entry->shared->database = database;
   }
   entry->owner = &file;
+  entry->owners_process = getpid();
   // SQLite keeps the names one after the other, with a URI's parameters and a zero after the first. Nothing is read
   // there, since a wrapper's copy has none of that.
   entry->journal_name =
@@ -174,3 +176,15 @@ std::optional<MainFile*> Handle::owner_of_journal(const char* name) {
 }
 
 }  // namespace wharf::sqlite
+
+// It takes no mutex, since a thread that was about to fork may have been stopped with that.
+void wharf::close_at_exit() {
+  using namespace sqlite;
+  for (const Handle::Entry& entry : registry().entries) {
+    if (entry.owners_process == getpid() || !may_have_inherited_half_a_call()) entry.owner->end_transaction();
+  }
+  for (const Handle::Entry& entry : registry().entries) {
+    if (std::optional<Database> last = std::exchange(entry.shared->database, std::nullopt))
+      guarded(SQLITE_IOERR_CLOSE, [&] { return last->close(), SQLITE_OK; });
+  }
+}

@@ -2,12 +2,15 @@
 // descriptors and caches.
 #pragma once
 
+#include <sys/types.h>
+
 #include <atomic>
 #include <list>
 #include <memory>
 #include <optional>
 #include <thread>
 
+#include "common/at_exit.h"
 #include "wharf/wharf.h"
 
 namespace wharf::sqlite {
@@ -53,6 +56,7 @@ class Handle {
     bool read_only;
     std::shared_ptr<Shared> shared = std::make_shared<Shared>();
     MainFile* owner = nullptr;
+    pid_t owners_process = 0;
     const char* journal_name = nullptr;
     const char* log_name = nullptr;
   };
@@ -60,6 +64,7 @@ class Handle {
  private:
   void check_has_its_name() const;
 
+  CountedAsOpen counted_;
   std::list<Entry>::iterator entry_;
 };
 

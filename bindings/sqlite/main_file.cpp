@@ -149,11 +149,7 @@ int MainFile::begin() {
     caches_.note_lock(file_, writer_ ? *writer_ : snapshot_.value(), handle_.database());
     return SQLITE_OK;
   });
-  if (code != SQLITE_OK) {
-    take_writer();
-    snapshot_.reset();
-    locks_.end();
-  }
+  if (code != SQLITE_OK) end_transaction();
   if (code == SQLITE_BUSY) wait.charge();
   return code;
 }
@@ -310,12 +306,16 @@ int MainFile::unlock(int level) {
     if (writer_) become_reader();
     return SQLITE_OK;
   }
+  end_transaction();
+  forecast_.end(was_long);
+  return SQLITE_OK;
+}
+
+void MainFile::end_transaction() {
   locks_.end();
   take_writer();
   file_.undo();
   snapshot_.reset();
-  forecast_.end(was_long);
-  return SQLITE_OK;
 }
 
 // Only a full disk or an I/O error makes SQLite drop the pages that it takes to be committed.

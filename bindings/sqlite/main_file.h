@@ -39,6 +39,7 @@ class MainFile {
   int unlock(int level);
   int control(int operation, void* argument);
   void note_call();
+  void end_transaction();
 
  private:
   int begin();

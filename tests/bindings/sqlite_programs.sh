@@ -71,6 +71,29 @@ assert ctypes.CDLL('./plugin.so').try_open() == 0"
   preloaded ./host
 }
 
+# One thread is in a transaction as the program exits, and another waits for its turn.
+exiting() {
+  cc -x c - -pthread -lsqlite3 -o leaver <<<'#include <pthread.h>
+    #include <semaphore.h>
+    #include <sqlite3.h>
+    sem_t waits;
+    sqlite3 *db, *other;
+    int on_busy(void* unused, int count) { return sem_post(&waits), 1; }
+    void* wait_for_turn(void* unused) { return sqlite3_exec(other, "delete from t", 0, 0, 0), unused; }
+    int main(void) {
+      pthread_t thread;
+      return sqlite3_open("new.db", &db) || sqlite3_exec(db, "create table t as select 7; begin; delete from t", 0, 0, 0) ||
+             sqlite3_open("new.db", &other) || sqlite3_busy_handler(other, on_busy, 0) || sem_init(&waits, 0, 0) ||
+             pthread_create(&thread, 0, wait_for_turn, 0) || pthread_detach(thread) || sem_wait(&waits);
+    }'
+  preloaded ./leaver
+  same "$(find . -name '*new.db*')" ./new.db
+  mv new.db moved.db
+  same "$(preloaded sqlite3 moved.db 'select * from t')" 7
+  refused 1 'no such table' sqlite3 :memory: ".load $extension" '.open file:loaded.db?vfs=wharf' 'create table t(n)' 'drop table u'
+  same "$(find . -name '*loaded.db*')" ./loaded.db
+}
+
 converting() {
   for page_size in 512 4096 65536; do
     sqlite3 $page_size.old "pragma page_size = $page_size; $fill"
@@ -129,6 +152,7 @@ strangers() {
 case $1 in
   strangers) strangers ;;
   loading) loading ;;
+  exiting) exiting ;;
   converting) converting ;;
   *) exit 2 ;;
 esac

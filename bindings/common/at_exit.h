@@ -1,7 +1,7 @@
-// Closes the environments that a program leaves open when it exits, as LMDB allows. Otherwise their rows would stay in
+// Closes the databases that a program leaves open when it exits, as LMDB and SQLite allow. Otherwise their rows would stay in
 // logs, which the program's users do not know to copy or delete along with the data file.
 //
-// This comes after the program's exit handlers and destructors, which may still use an environment. Its other threads
+// This comes after the program's exit handlers and destructors, which may still use a database. Its other threads
 // may too, so each is stopped for good as it enters or leaves a call.
 // If one does not leave its call within a second, or exit() was
 // called from inside one, as by a signal handler, the files stay as after a kill.
@@ -9,15 +9,21 @@
 
 #include <chrono>
 
-namespace wharf::lmdb {
+namespace wharf {
+
+// Each library that has this file defines that. No other thread is in a call by then, and none will be.
+void close_at_exit();
 
 // How long a thread may wait for the write lock before it asks again. Zero at exit, which may stop the lock's holder.
 std::chrono::nanoseconds time_before_exit();
 
+// True in a child that was forked while another thread was in a call.
+bool may_have_inherited_half_a_call();
+
 // False, with a warning, if this thread is inside a call, as a signal handler's is. That call may hold what a close needs.
 bool may_close();
 
-// An environment has one from its open until its close is over. An exit cannot ask the list of them, whose mutex it may hold.
+// A database has one from its open until its close is over. An exit cannot ask the list of them, whose mutex it may hold.
 class CountedAsOpen {
  public:
   CountedAsOpen() noexcept;
@@ -38,4 +44,4 @@ class InCall {
   int cancel_state_ = 0;
 };
 
-}  // namespace wharf::lmdb
+}  // namespace wharf

@@ -1,4 +1,4 @@
-#include "lmdb/at_exit.h"
+#include "common/at_exit.h"
 
 #include <pthread.h>
 #include <unistd.h>
@@ -6,11 +6,11 @@
 #include <algorithm>
 #include <cstdio>
 #include <cstdlib>
+#include <string_view>
 #include <thread>
 
-#include "lmdb/allocator_probe.h"
-#include "lmdb/descriptor.h"
-#include "lmdb/tracked.h"
+#include "common/allocator_probe.h"
+#include "common/shards.h"
 
 extern "C" int register_at_fork(void (*before)(), void (*in_parent)(), void (*in_child)(),
                                 void* library) __asm__("__register_atfork");
@@ -21,7 +21,7 @@ extern "C" int pthread_atfork(void (*prepare)(), void (*parent)(), void (*child)
   return register_at_fork(prepare, parent, child, nullptr);
 }
 
-namespace wharf::lmdb {
+namespace wharf {
 namespace {
 
 using namespace std::chrono_literals;
@@ -29,12 +29,14 @@ using namespace std::chrono_literals;
 ShardCounts callers;  // threads that are inside a call
 thread_local uint32_t call_depth = 0;
 
-std::atomic<size_t> open_environments;
+std::atomic<size_t> open_databases;
 std::atomic<bool> is_exiting;
+bool was_forked_amid_call = false;
 pid_t owning_process = getpid();  // not a child of vfork or _Fork, which ran no fork handler
 
 void forget_other_threads_calls() {
-  for (ShardCount& count : callers) count.store(0);
+  if (call_depth != 0) --callers[own_shard()];
+  for (ShardCount& count : callers) was_forked_amid_call |= count.exchange(0) != 0;
   callers[own_shard()].store(call_depth != 0 ? 1 : 0);
   is_exiting = false;
   owning_process = getpid();
@@ -45,7 +47,9 @@ void forget_other_threads_calls() {
 // The stream itself may allocate, or be locked. Its number is -1 once it is closed.
 void warn(std::string_view line) {
   static std::atomic<bool> has_warned;
-  if (!has_warned.exchange(true)) try_write_all(fileno_unlocked(stderr), line);
+  if (has_warned.exchange(true)) return;
+  [[maybe_unused]] const ssize_t written =
+      TEMP_FAILURE_RETRY(write(fileno_unlocked(stderr), line.data(), line.size()));
 }
 
 bool try_stop_other_threads() {
@@ -57,10 +61,9 @@ bool try_stop_other_threads() {
   return false;
 }
 
-// It frees none of the memory that rows were returned in, since other threads may still be reading that.
-void close_environments(int /*status*/, void* /*argument*/) {
+void close_databases(int /*status*/, void* /*argument*/) {
   pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, nullptr);
-  if (getpid() != owning_process || open_environments == 0 || !may_close()) return;
+  if (getpid() != owning_process || open_databases == 0 || !may_close()) return;
   if (is_short_of_stack())
     return warn(
         "wharf: exit was called on a small signal stack, so commits stay in the log until the next open\n");
@@ -72,32 +75,22 @@ void close_environments(int /*status*/, void* /*argument*/) {
   if (!try_stop_other_threads())
     return warn(
         "wharf: a thread was still in a call at exit, so commits stay in the log until the next open\n");
-  // It needs no mutex now, and a thread that was about to fork may have been stopped with that.
-  tracked().for_each_transaction([](MDB_txn* txn) {
-    txn->family.abandoned_because = "the program is exiting";
-    txn->family.reader = nullptr;
-    txn->family.snapshot.reset();
-    txn->family.transaction.reset();
-  });
-  for (MDB_env* env : tracked().environments) {
-    try {
-      env->database = nullptr;
-      if (!env->files->is_deleted()) env->named_database->close();
-    } catch (const std::exception& error) {
-      std::fprintf(stderr, "wharf: %s\n", error.what());
-    }
-  }
+  close_at_exit();
 }
 
 // A handler that is registered while the libraries' destructors run comes after them all.
-[[gnu::destructor]] void close_environments_last() {
-  on_exit(close_environments, nullptr);
+[[gnu::destructor]] void close_databases_last() {
+  on_exit(close_databases, nullptr);
 }
 
 }  // namespace
 
 std::chrono::nanoseconds time_before_exit() {
   return is_exiting ? 0ms : 50ms;
+}
+
+bool may_have_inherited_half_a_call() {
+  return was_forked_amid_call;
 }
 
 bool may_close() {
@@ -107,11 +100,11 @@ bool may_close() {
 }
 
 CountedAsOpen::CountedAsOpen() noexcept {
-  ++open_environments;
+  ++open_databases;
 }
 
 CountedAsOpen::~CountedAsOpen() {
-  --open_environments;
+  --open_databases;
 }
 
 InCall::InCall() noexcept {
@@ -130,4 +123,4 @@ InCall::~InCall() {
   pthread_setcancelstate(cancel_state_, nullptr);
 }
 
-}  // namespace wharf::lmdb
+}  // namespace wharf

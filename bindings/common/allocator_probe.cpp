@@ -1,4 +1,4 @@
-#include "lmdb/allocator_probe.h"
+#include "common/allocator_probe.h"
 
 #include <linux/futex.h>
 #include <sched.h>
@@ -15,7 +15,7 @@
 // NOLINTNEXTLINE(bugprone-reserved-identifier)
 extern "C" int __clone(int (*run)(void*), void* stack, int flags, void* argument, ...);
 
-namespace wharf::lmdb {
+namespace wharf {
 namespace {
 
 constexpr size_t uncached_bytes = 40'000;            // so that it takes the allocator's lock
@@ -79,4 +79,4 @@ bool can_allocate() {
   return is_free;
 }
 
-}  // namespace wharf::lmdb
+}  // namespace wharf

@@ -5,7 +5,7 @@
 #include <atomic>
 #include <cstddef>
 
-namespace wharf::lmdb {
+namespace wharf {
 
 inline constexpr size_t shard_count = 32;
 inline constexpr size_t shard_alignment = 128;
@@ -19,4 +19,4 @@ inline size_t own_shard() {
 struct alignas(shard_alignment) ShardCount : std::atomic<size_t> {};
 using ShardCounts = std::array<ShardCount, shard_count>;
 
-}  // namespace wharf::lmdb
+}  // namespace wharf

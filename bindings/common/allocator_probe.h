@@ -1,7 +1,7 @@
 // Finds out whether a signal handler that calls exit has interrupted malloc, or has too little stack.
 #pragma once
 
-namespace wharf::lmdb {
+namespace wharf {
 
 // For a thread that is exiting. It waits up to a second for a bare thread that tries in its place.
 // False if none can be started.
@@ -10,4 +10,4 @@ bool can_allocate();
 // Whether this is a handler on an alternate stack that a close could overrun.
 bool is_short_of_stack();
 
-}  // namespace wharf::lmdb
+}  // namespace wharf
