@@ -12,6 +12,8 @@ namespace wharf::sqlite {
 struct BusyHandler {
   // Calls it. Zero once it gives up.
   std::chrono::nanoseconds more_time() const;
+  // Calls it once. False if it gives up, or if it is SQLite's own, whose sleep is then skipped.
+  bool sleeps_by_itself() const;
   // Takes time that was spent in another wait off the busy timeout. Returns how much it took, or nothing once that is up.
   std::optional<std::chrono::nanoseconds> charge(std::chrono::nanoseconds waited) const;
   // For the VFS's xSleep. False if this thread is to sleep after all.

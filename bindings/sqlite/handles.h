@@ -32,6 +32,7 @@ class Handle {
   // A hint, for all connections that share the handle: which thread began the transaction that has the turn.
   void note_turn() const;
   void note_end_of_turn() const;  // which another connection may have taken away
+  bool this_process_is_writing() const { return entry_->shared->holder != nullptr; }
   bool this_thread_is_writing() const;
 
   bool was_replaced() const;  // whether another file has its name by now

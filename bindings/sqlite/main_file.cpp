@@ -10,6 +10,7 @@
 #include "sqlite/checkpoint.h"
 #include "sqlite/errors.h"
 #include "sqlite/files.h"
+#include "sqlite/global_lock.h"
 
 namespace wharf::sqlite {
 namespace {
@@ -213,6 +214,10 @@ bool MainFile::try_take_turn(ClusterWait& wait) {
   if (is_query && (handle_.this_thread_is_writing() || begin_reading_if_standby())) return false;
   const Clock::time_point asked_at = Clock::now();
   const auto give_up_at = intent == Intent::writes ? Clock::time_point::max() : asked_at + guess_wait_max;
+  // Only the program's own handler can let the thread with the turn run.
+  while (is_query && handle_.this_process_is_writing() && holds_global_lock()) {
+    if (Clock::now() >= give_up_at || !busy_handler_.sleeps_by_itself()) return false;
+  }
   const auto more_time = [&] { return Clock::now() < give_up_at ? wait.more_time() : 0ns; };
   try {
     const bool has_turn = try_begin_writing(more_time);

@@ -94,6 +94,30 @@ exiting() {
   same "$(find . -name '*loaded.db*')" ./loaded.db
 }
 
+# A reader that waited for the writer's thread would keep that from running, for a day.
+ruby_threads() {
+  [[ -z ${LD_PRELOAD:-} ]] || return 0 # Ruby switches stacks behind a sanitizer's back
+  preloaded timeout -s KILL 120 ruby -rsqlite3 -e '
+    writer, reader = 2.times.map { SQLite3::Database.new("app.db").tap { |db| db.busy_timeout = 86_400_000 } }
+    writer.execute_batch("create table t(n); insert into t values(0)")
+    abort "it is not on Wharf" if writer.execute("pragma wharf_version").empty?
+    read = -> { reader.get_first_value("select n from t") }
+    write = -> { reader.execute("update t set n = 1") }
+    reader.transaction { read.call and write.call }
+    beside_writer = lambda do |may_commit, &body|
+      has_written = Queue.new
+      thread = Thread.new { writer.transaction { writer.execute("update t set n = n + 1"); has_written << 1; may_commit.pop } }
+      has_written.pop
+      reader.transaction(&body)
+      may_commit << 1
+      thread.join
+    end
+    beside_writer.call(Queue.new) { abort "it saw the write" if read.call != 1 }
+    may_commit = Queue.new
+    reader.busy_handler { may_commit << 1; sleep 0.001; true }
+    beside_writer.call(may_commit) { abort "it did not wait its turn" if read.call != 3; write.call }'
+}
+
 converting() {
   for page_size in 512 4096 65536; do
     sqlite3 $page_size.old "pragma page_size = $page_size; $fill"
@@ -152,6 +176,7 @@ strangers() {
 case $1 in
   strangers) strangers ;;
   loading) loading ;;
+  ruby_threads) ruby_threads ;;
   exiting) exiting ;;
   converting) converting ;;
   *) exit 2 ;;
