@@ -11,6 +11,7 @@
 #include "sqlite/errors.h"
 #include "sqlite/files.h"
 #include "sqlite/handles.h"
+#include "sqlite/strict.h"
 #include "wharf/files.h"
 
 SQLITE_EXTENSION_INIT1
@@ -50,7 +51,7 @@ int create_empty(const char* path, sqlite3_file* file, int flags) {
 // As the default VFS it meets every database of the program and its libraries, so it leaves SQLite's files to SQLite.
 int open_database(const char* path, sqlite3_file* file, int flags, int* granted) {
   if (may_be_sqlite_file(path, file, flags)) {
-    if (sqlite3_vfs_find(nullptr) == &wharf_vfs &&
+    if (!is_strict() && sqlite3_vfs_find(nullptr) == &wharf_vfs &&
         sqlite3_uri_parameter(uri_of(path, flags), "vfs") == nullptr)
       return system_vfs->xOpen(system_vfs, path, file, flags, granted);
     throw Error(Errc::incompatible,
@@ -128,8 +129,8 @@ int install(char** message, const sqlite3_api_routines* api, bool as_default) {
   }
   static std::once_flag once;
   std::call_once(once, make_vfs);
-  const int code =
-      sqlite3_vfs_register(&wharf_vfs, as_default || sqlite3_vfs_find(nullptr) == &wharf_vfs ? 1 : 0);
+  const int code = sqlite3_vfs_register(
+      &wharf_vfs, as_default || is_strict() || sqlite3_vfs_find(nullptr) == &wharf_vfs ? 1 : 0);
   return code == SQLITE_OK ? SQLITE_OK_LOAD_PERMANENTLY : code;
 }
 

@@ -118,6 +118,24 @@ ruby_threads() {
     beside_writer.call(may_commit) { abort "it did not wait its turn" if read.call != 3; write.call }'
 }
 
+strict() {
+  cc -x c - -x none "$(cc -print-file-name=libsqlite3.a)" -lm -o compiled-in <<<'#include <sqlite3.h>
+    int main(int count, char** words) {
+      sqlite3* db;
+      sqlite3_open(words[1], &db);
+      return sqlite3_exec(db, "create table if not exists t(n)", 0, 0, 0);
+    }'
+  preloaded ./compiled-in plain.db
+  export WHARF_SQLITE_STRICT=1
+  preloaded sqlite3 ours.db "$fill; vacuum; create temp table u as select * from t"
+  for name in new.db plain.db ours.db; do refused 3 "$name: .*WHARF_SQLITE_STRICT" preloaded ./compiled-in $name; done
+  [[ ! -s new.db ]]
+  refused 1 'wharf import' preloaded sqlite3 plain.db .tables
+  refused 14 'wharf import' preloaded sqlite3 ours.db 'attach [plain.db] as other'
+  refused 3 WHARF_SQLITE_STRICT preloaded sqlite3 'file:chosen.db?vfs=unix' "$fill"
+  same "$(sqlite3 :memory: ".load $extension" '.open loaded.db' .vfsname)" wharf
+}
+
 converting() {
   for page_size in 512 4096 65536; do
     sqlite3 $page_size.old "pragma page_size = $page_size; $fill"
@@ -176,6 +194,7 @@ strangers() {
 case $1 in
   strangers) strangers ;;
   loading) loading ;;
+  strict) strict ;;
   ruby_threads) ruby_threads ;;
   exiting) exiting ;;
   converting) converting ;;
