@@ -15,6 +15,7 @@
 #include "sqlite/cluster_wait.h"
 #include "sqlite/errors.h"
 #include "sqlite/main_file.h"
+#include "sqlite/vfs.h"
 
 namespace wharf::sqlite {
 namespace {
@@ -44,6 +45,11 @@ Registry::Registry() {
 std::pair<uint64_t, uint64_t> file_at(const std::string& path) {
   struct stat status {};
   return stat(path.c_str(), &status) == 0 ? std::pair(status.st_dev, status.st_ino) : std::pair(0UL, 0UL);
+}
+
+bool has_no_bytes(const std::string& path) {
+  struct stat status {};
+  return stat(path.c_str(), &status) == 0 && S_ISREG(status.st_mode) && status.st_size == 0;
 }
 
 bool was_replaced(const Handle::Entry& entry) {
@@ -82,8 +88,11 @@ Handle::Handle(MainFile& file, const char* path, int flags) {
   const bool read_only = (flags & SQLITE_OPEN_READONLY) != 0;
   std::optional<Entry> entry = find_open(path, read_only);
   if (!entry) {
-    const Database database = open_database(path, read_only, (flags & SQLITE_OPEN_CREATE) != 0);
+    std::optional<Database> database;
+    if (!read_only || !has_no_bytes(path) || eaccess(path, R_OK) != 0)
+      database = open_database(path, read_only, (flags & SQLITE_OPEN_CREATE) != 0);
     entry = {path, file_at(path), read_only};
+    entry->shared->was_opened = database.has_value();
     entry->shared->database = database;
   }
   entry->owner = &file;
@@ -107,16 +116,23 @@ Handle::~Handle() {
   if (last) guarded(SQLITE_IOERR_CLOSE, [&] { return last->close(), SQLITE_OK; });
 }
 
+bool Handle::is_empty() const {
+  return !entry_->shared->was_opened && has_no_bytes(entry_->path);
+}
+
 // Two threads may both open it. One's handle then lasts only as long as its transaction.
 Database Handle::database() const {
   std::unique_lock lock(registry().mutex);
   if (entry_->shared->database) return *entry_->shared->database;
   lock.unlock();
   check_has_its_name();
+  if (may_be_sqlite_file(entry_->path))
+    throw Error(Errc::incompatible, entry_->path + ": has become a file of SQLite's own; open it again");
   Database opened = open_database(entry_->path, entry_->read_only, false);
   check_has_its_name();
   lock.lock();
   if (!entry_->shared->database) entry_->shared->database = opened;
+  entry_->shared->was_opened = true;
   return opened;
 }
 
@@ -133,7 +149,7 @@ bool Handle::try_make_whole() const {
     Database current = database();
     return is_whole_without_log(current);
   };
-  if (is_whole()) return true;
+  if (is_empty() || is_whole()) return true;
   const std::filesystem::path folder = std::filesystem::path(entry_->path).parent_path();
   if (file_at(entry_->path) != entry_->file || eaccess(entry_->path.c_str(), R_OK | W_OK) != 0 ||
       eaccess(folder.c_str(), W_OK | X_OK) != 0 || database().attachments().size() > 1)
@@ -169,7 +185,7 @@ std::optional<MainFile*> Handle::owner_of_journal(const char* name) {
     const std::string_view ending = text.substr(entry.path.size());
     if (ending != journal_ending && ending != "-wal") continue;
     if (name == entry.journal_name || name == entry.log_name) return entry.owner;
-    if (namesake == nullptr) namesake = &entry;  // the latest
+    if (namesake == nullptr && entry.shared->was_opened) namesake = &entry;  // the latest
   }
   if (namesake == nullptr || sqlite::was_replaced(*namesake)) return std::nullopt;
   return nullptr;

@@ -25,6 +25,8 @@ class Handle {
   Handle& operator=(const Handle&) = delete;
   ~Handle();  // reports a failure to close, which SQLite would ignore
 
+  // Only a writer makes a database of an empty file, and it may be SQLite's own. Until then a reader leaves the file unopened.
+  bool is_empty() const;
   Database database() const;
   // Makes the main file whole, if nobody else has it open and no other connection has a transaction.
   bool try_make_whole() const;
@@ -46,6 +48,7 @@ class Handle {
   struct Shared {
     std::optional<Database>
         database;  // guarded by the registry's mutex. If it is absent, its next user opens it
+    std::atomic<bool> was_opened = false;
     std::atomic<const Handle*> holder = nullptr;
     std::atomic<std::thread::id> thread;
   };

@@ -1,5 +1,6 @@
 #include "sqlite/main_file.h"
 
+#include <algorithm>
 #include <cstdio>
 #include <cstring>
 #include <thread>
@@ -36,6 +37,8 @@ MainFile::MainFile(const char* path, int flags)
       caches_(path_),
       modes_(path),
       locks_(path_) {
+  if (handle_.is_empty()) return;
+  handle_.database();  // which another connection may have left unopened
   locks_.open();
   const bool never_locks = sqlite3_uri_boolean(uri_of(path, flags), "immutable", 0) != 0;
   if (never_locks) file_.open(snapshot_.emplace(take_snapshot()));
@@ -88,7 +91,15 @@ std::optional<Transaction> MainFile::take_writer() {
   return std::exchange(writer_, std::nullopt);
 }
 
+bool MainFile::is_empty() const {
+  return level_ != SQLITE_LOCK_NONE ? was_empty_ : handle_.is_empty();
+}
+
 int MainFile::read(std::span<char> out, uint64_t offset) {
+  if (is_empty()) {
+    std::ranges::fill(out, '\0');
+    return SQLITE_IOERR_SHORT_READ;
+  }
   with_view([&](Snapshot& view) { file_.read(view, offset, out); });
   if (level_ != SQLITE_LOCK_NONE) caches_.show(file_, offset, out);
   if (offset == 0) seal_if_checked();
@@ -118,6 +129,7 @@ int MainFile::truncate(uint64_t size) {
 }
 
 uint64_t MainFile::size() {
+  if (is_empty()) return 0;
   with_view([](Snapshot&) {});
   seal_if_checked();
   return file_.size();
@@ -142,6 +154,8 @@ int MainFile::lock(int level) {
 int MainFile::begin() {
   snapshot_.reset();
   if (connection_ != nullptr) modes_.note_lock(*connection_);
+  was_empty_ = handle_.is_empty();
+  if (was_empty_) return SQLITE_OK;
   ClusterWait wait(handle_.database(), busy_handler_);
   const int code = guarded(SQLITE_IOERR_LOCK, [&] {
     const bool has_turn = try_take_turn(wait);

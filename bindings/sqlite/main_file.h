@@ -42,6 +42,7 @@ class MainFile {
   void end_transaction();
 
  private:
+  bool is_empty() const;
   int begin();
   Snapshot take_snapshot();
   void begin_reading();
@@ -78,6 +79,7 @@ class MainFile {
   // At most one of these is set.
   std::optional<Snapshot> snapshot_;
   std::optional<Transaction> writer_;
+  bool was_empty_ = false;  // as it was locked
   bool has_explained_busy_ = false;
   int level_ = SQLITE_LOCK_NONE;
   std::optional<std::chrono::steady_clock::time_point> guessed_at_;  // that this transaction will write

@@ -4,7 +4,9 @@
 #include <unistd.h>
 
 #include <array>
+#include <cstddef>
 #include <mutex>
+#include <vector>
 
 #include "api/for_bindings.h"
 #include "sqlite/busy_handler.h"
@@ -24,22 +26,6 @@ constexpr int sqlite_version_min = 3'039'000;  // for sqlite3_db_name
 sqlite3_vfs* system_vfs;
 sqlite3_vfs wharf_vfs;
 
-// It reads through SQLite, since closing a descriptor of our own would drop the locks of this process's connections.
-// An encrypted SQLite file has no mark to go by, so this is true of any file that is not Wharf's.
-bool may_be_sqlite_file(const char* path, sqlite3_file* file, int flags) {
-  if (access(path, R_OK) != 0) return false;
-  sqlite3_int64 size = 0;
-  std::array<char, 16> start{};
-  int code =
-      system_vfs->xOpen(system_vfs, path, file,
-                        SQLITE_OPEN_MAIN_DB | SQLITE_OPEN_READONLY | (flags & SQLITE_OPEN_URI), nullptr);
-  if (code == SQLITE_OK) code = file->pMethods->xFileSize(file, &size);
-  if (code == SQLITE_OK) code = file->pMethods->xRead(file, start.data(), start.size(), 0);
-  if (file->pMethods != nullptr) file->pMethods->xClose(file);
-  file->pMethods = nullptr;
-  return (code == SQLITE_OK || code == SQLITE_IOERR_SHORT_READ) && !may_be_database(size, start);
-}
-
 // SQLite gives a new file at most the mode 644, or that of the file which modeof= names. Wharf keeps an empty file's rights.
 int create_empty(const char* path, sqlite3_file* file, int flags) {
   const int code = system_vfs->xOpen(system_vfs, path, file, flags, nullptr);
@@ -50,7 +36,7 @@ int create_empty(const char* path, sqlite3_file* file, int flags) {
 
 // As the default VFS it meets every database of the program and its libraries, so it leaves SQLite's files to SQLite.
 int open_database(const char* path, sqlite3_file* file, int flags, int* granted) {
-  if (may_be_sqlite_file(path, file, flags)) {
+  if (may_be_sqlite_file(path)) {
     if (!is_strict() && sqlite3_vfs_find(nullptr) == &wharf_vfs &&
         sqlite3_uri_parameter(uri_of(path, flags), "vfs") == nullptr)
       return system_vfs->xOpen(system_vfs, path, file, flags, granted);
@@ -135,6 +121,22 @@ int install(char** message, const sqlite3_api_routines* api, bool as_default) {
 }
 
 }  // namespace
+
+// It reads through SQLite, since closing a descriptor of our own would drop the locks of this process's connections.
+bool may_be_sqlite_file(const std::string& path) {
+  if (access(path.c_str(), R_OK) != 0) return false;
+  const std::string name = path + '\0';  // SQLite's end with two zeros
+  std::vector<std::max_align_t> room(system_vfs->szOsFile / sizeof(std::max_align_t) + 1);
+  auto* const file = reinterpret_cast<sqlite3_file*>(room.data());
+  sqlite3_int64 size = 0;
+  std::array<char, 16> start{};
+  int code =
+      system_vfs->xOpen(system_vfs, name.c_str(), file, SQLITE_OPEN_MAIN_DB | SQLITE_OPEN_READONLY, nullptr);
+  if (code == SQLITE_OK) code = file->pMethods->xFileSize(file, &size);
+  if (code == SQLITE_OK) code = file->pMethods->xRead(file, start.data(), start.size(), 0);
+  if (file->pMethods != nullptr) file->pMethods->xClose(file);
+  return (code == SQLITE_OK || code == SQLITE_IOERR_SHORT_READ) && !may_be_database(size, start);
+}
 
 // The first that asks is served.
 bool serves_another_sqlite(const sqlite3_api_routines* api) {

@@ -1,11 +1,15 @@
 // The VFS named "wharf", and the ways to load it.
 #pragma once
 
+#include <string>
+
 #include "sqlite/api.h"
 
 namespace wharf::sqlite {
 
 bool serves_another_sqlite(const sqlite3_api_routines* api);
+// An encrypted SQLite file has no mark to go by, so this is true of any file that is not Wharf's, unless it is empty.
+bool may_be_sqlite_file(const std::string& path);
 
 }  // namespace wharf::sqlite
 

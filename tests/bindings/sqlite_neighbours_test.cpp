@@ -9,6 +9,7 @@
 #include <fstream>
 #include <future>
 #include <list>
+#include <optional>
 
 #include "bindings/sqlite_fixture.h"
 #include "wharf/wharf.h"
@@ -446,6 +447,41 @@ TEST_F(Neighbours, AWrappingVfsMayPassOnCopiesOfNames) {
   connect(0).run("update t set n = 3");
   EXPECT_EQ(guest.number("select sum(n) from t"), 3000);
   sqlite3_vfs_register(sqlite3_vfs_find("unix"), 1);
+}
+
+TEST_F(Neighbours, AReaderOfAnEmptyFileSeesWhatAWriterLaterStores) {
+  std::ofstream(dir_.file("empty")).close();
+  SqlConnection reader("file:" + dir_.file("empty") + "?mode=ro");
+  reader.run("begin");
+  EXPECT_EQ(reader.number("select count(*) from sqlite_master"), 0);
+  EXPECT_EQ(fs::file_size(dir_.file("empty")), 0);
+  SqlConnection(dir_.file("empty")).run("create table u as select 7");
+  EXPECT_EQ(reader.number("select count(*) from sqlite_master"), 0);
+  reader.run("commit");
+  EXPECT_EQ(reader.number("select * from u"), 7);
+}
+
+// To close any descriptor of that file would drop them.
+TEST_F(Neighbours, AReaderOfAnEmptyFileThatSqliteFillsLeavesItsLocksAndJournalAlone) {
+  const std::string path = dir_.file("empty");
+  std::ofstream(path).close();
+  std::optional<SqlConnection> reader("file:" + path + "?mode=ro");
+  EXPECT_EQ(reader->number("select count(*) from sqlite_master"), 0);
+  SqlConnection(path, "unix").run("create table u(n)");
+  sqlite3_vfs_register(sqlite3_vfs_find("wharf"), 1);
+  const SqlConnection plain(path);
+  sqlite3_vfs_register(sqlite3_vfs_find("unix"), 1);
+  plain.run("begin; insert into u values(1)");
+  EXPECT_TRUE(fs::exists(path + "-journal"));
+  EXPECT_EQ(code_of(*reader, "select * from sqlite_master"), SQLITE_IOERR_LOCK);
+  reader.reset();
+  EXPECT_TRUE(Child([&] {
+                struct flock all {
+                  .l_type = F_WRLCK
+                };
+                ASSERT_EQ(fcntl(::open(path.c_str(), O_RDONLY | O_CLOEXEC), F_GETLK, &all), 0);
+                EXPECT_NE(all.l_type, F_UNLCK);
+              }).succeeds());
 }
 
 }  // namespace
