@@ -327,6 +327,7 @@ int MainFile::unlock(int level) {
   }
   end_transaction();
   forecast_.end(was_long);
+  if (connection_ != nullptr) pragmas_.expire_waiting_checkpoint(*connection_);
   return SQLITE_OK;
 }
 

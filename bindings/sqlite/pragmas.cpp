@@ -52,6 +52,7 @@ int Pragmas::answer(sqlite3* connection, char** words, const char* schema) {
       return code;
     answer = "";  // our answers are text, and many languages take "0" for true
   } else if (is_word(name, "wal_checkpoint")) {
+    may_have_waiting_checkpoint_ = true;
     const int code = make_files_whole(connection, schema, sqlite3_db_name, sqlite3_file_control);
     // Our answers have one column, so a program could take "busy" for success. But a passive checkpoint promises nothing.
     if (code == SQLITE_BUSY && !is_one_of(value, {"full", "restart", "truncate"})) {
@@ -72,6 +73,27 @@ int Pragmas::answer(sqlite3* connection, char** words, const char* schema) {
   if (answer == nullptr) return SQLITE_NOTFOUND;
   words[0] = sqlite3_mprintf("%s", answer);
   return words[0] != nullptr ? SQLITE_OK : SQLITE_NOMEM;
+}
+
+// We hear of a checkpoint only as it is prepared. SQLite prepares a pragma again for each run but its first, and for that
+// too if a setting has changed since. That would stop another statement that is running, though.
+void Pragmas::expire_waiting_checkpoint(sqlite3* connection) {
+  if (!may_have_waiting_checkpoint_) return;
+  bool is_waiting = false;
+  int running = 0;
+  for (sqlite3_stmt* each = nullptr; (each = sqlite3_next_stmt(connection, each)) != nullptr;) {
+    const char* const sql = sqlite3_sql(each);
+    running += sqlite3_stmt_busy(each);
+    if (sql == nullptr || running > 1) return;  // the first is being prepared
+    is_waiting |= sqlite3_strlike("%pragma%wal_checkpoint%", sql, 0) == 0 &&
+                  sqlite3_stmt_status(each, SQLITE_STMTSTATUS_RUN, 0) == 0;
+  }
+  may_have_waiting_checkpoint_ = false;
+  if (!is_waiting) return;
+  int before = 0;
+  sqlite3_db_config(connection, SQLITE_DBCONFIG_TRIGGER_EQP, -1, &before);
+  for (const int value : {1 - before, before})
+    sqlite3_db_config(connection, SQLITE_DBCONFIG_TRIGGER_EQP, value, nullptr);
 }
 
 int apply_pragma(sqlite3* connection, const char* pragma) {

@@ -14,12 +14,15 @@ class Pragmas {
   // For SQLITE_FCNTL_PRAGMA.
   int answer(sqlite3* connection, char** words,
              const char* schema);  // its name there, or null if it is the main one
+  // Call it as a transaction ends.
+  void expire_waiting_checkpoint(sqlite3* connection);
   bool is_query_only() const { return query_only_; }
   JournalMode journal_mode() const { return journal_mode_; }
 
  private:
   void set_journal_mode(const char* value);
 
+  bool may_have_waiting_checkpoint_ = false;
   const char* pretended_journal_mode_ = "wal";
   // Attached files read these without this one's mutex.
   std::atomic<JournalMode> journal_mode_ = JournalMode::unset;

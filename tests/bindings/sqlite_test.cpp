@@ -240,5 +240,18 @@ TEST_F(Sql, CheckpointsBesideWritingThreadsLoseNothing) {
   EXPECT_EQ(sum(), 60);
 }
 
+TEST_F(Sql, ACheckpointThatWasPreparedEarlierActsWhenItIsRun) {
+  SqlConnection sql = connect();
+  const char* const checkpoint = "pragma wal_checkpoint(truncate)";
+  sql.prepare(checkpoint);
+  for (const int round : {1, 2}) {
+    sql.run("update t set n = n + 1");
+    EXPECT_EQ(sql.text(checkpoint), "0");
+    const std::string copy = dir_.file(std::to_string(round));
+    std::filesystem::copy_file(dir_.file(), copy);
+    EXPECT_EQ(SqlConnection(copy).number("select sum(n) from t"), round * 1000);
+  }
+}
+
 }  // namespace
 }  // namespace wharf::test
