@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "api/for_bindings.h"
+
 namespace wharf::lmdb {
 namespace {
 
@@ -28,7 +30,7 @@ Snapshot timely_snapshot(Database& database) {
       return database.snapshot();
     } catch (const Error& error) {
       if (error.code() != Errc::interrupted) throw;
-      if (database.role().role == Role::lone) continue;
+      if (presumed_role(database) == Role::lone) continue;
       throw Error(Errc::busy, std::string(error.what()) +
                                   ", which took too long; see that this host's relay runs and reaches the "
                                   "others, or set WHARF_LOCAL_READS=1 for reads that may be out of date");

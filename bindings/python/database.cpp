@@ -70,11 +70,11 @@ Ref table(DatabaseObject& self, const Arguments& arguments) {
 template <class Begun>
 Begun begin_by(DatabaseObject& self, Begun (Database::*begin)()) {
   if (self.attached_at_fork != fork_count()) {  // a child's first call opens the files, which may wait
-    waiting(self, [](Database& inherited) { return inherited.role(); });
+    waiting(self, [](Database& inherited) { return presumed_role(inherited); });
     self.attached_at_fork = fork_count();
   }
   Database& database = self.handle();
-  if (database.role().role != Role::lone)
+  if (presumed_role(database) != Role::lone)
     return waiting(self, [&](Database& node) { return (node.*begin)(); });
   const DatabaseObject::Call call(self);
   Turn unshared;
@@ -254,7 +254,7 @@ Ref checkpoint(DatabaseObject& self) {
 }
 
 Ref role(DatabaseObject& self) {
-  return to_python(self.handle().role());
+  return to_python(waiting(self, [](Database& database) { return database.role(); }));
 }
 
 Ref wait_until_primary(DatabaseObject& self, const Arguments& arguments) {

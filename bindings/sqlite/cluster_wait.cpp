@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "api/for_bindings.h"
+
 namespace wharf::sqlite {
 namespace {
 
@@ -14,7 +16,7 @@ thread_local ClusterWait* current = nullptr;
 
 ClusterWait::ClusterWait(Database database, const BusyHandler& handler)
     : handler_(handler),
-      is_in_cluster_(database.role().role != Role::lone),
+      is_in_cluster_(presumed_role(database) != Role::lone),
       outer_(std::exchange(current, this)) {}
 
 ClusterWait::~ClusterWait() {

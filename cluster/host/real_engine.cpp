@@ -204,7 +204,8 @@ void RealEngine::suspend() {
 // One that stops its writers, and leads on, is in the same doubt as before.
 bool RealEngine::may_be_replaced() const {
   if (!replica_) return false;
-  return replica_->may_be_replaced() || (is_draining_ && !has_quorum() && !replica_->has_released_reads());
+  return replica_->mode() == NodeMode::shut_primary ||
+         (is_draining_ && !has_quorum() && !replica_->is_opened_as_primary());
 }
 
 // Where standbys may lag, they are sent only what is confirmed.

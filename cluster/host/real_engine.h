@@ -66,7 +66,7 @@ class RealEngine final : public Engine {
   // The first durably holds the writers of a primary, which leads on as after `stop_writers`. The second takes that back, in the same epoch.
   void suspend();
   void resume() { replica_.value().confirm_alone_again(); }
-  void keep_place() { replica_.value().keep_place(); }
+  void keep_place() { replica_.value().open_as_primary(); }
 
   Point last() const override;
   uint64_t durable() const override { return has_history() ? replica_->durable() : 0; }

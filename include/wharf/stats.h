@@ -24,7 +24,7 @@ struct Point {
 enum class Role {
   lone,     // it belongs to no cluster
   primary,  // it takes writes
-  standby,  // it takes none. So is a node during an election, and one that needs a quorum and has had no relay yet
+  standby,  // it takes none. So is a node during an election, one that its relay has yet to open, and a quorum's primary that no majority answers
 };
 
 struct RoleInfo {

@@ -143,8 +143,8 @@ struct Ticket {
 
 // How new a snapshot must be, on a node of a cluster. In a lone database every snapshot is the latest.
 struct Freshness {
-  // Whatever this node has confirmed, which may be out of date. It needs no other node and no relay, unless a quorum's host
-  // lost all its processes before it had logged that its last commits were confirmed, or is installing a copy. It then waits.
+  // Whatever this node has confirmed, which may be out of date. It needs no other node and no relay, but it waits while the node
+  // installs a copy, and on a quorum's host until the cluster has answered once since the database was first opened.
   static Freshness local() { return {Kind::local}; }
   // It sees that commit, which may have been made on another node. The ticket must have its token.
   static Freshness at_least(Ticket ticket) { return {Kind::at_least, ticket}; }
@@ -325,7 +325,8 @@ class WHARF_API Database {
   void checkpoint();
 
   // What this database is in its cluster. On a standby, every write fails with Errc::not_primary, but first
-  // waits up to 2 s for an election if the host has only just been the primary.
+  // waits up to 2 s for an election if the host has only just been the primary. A quorum's primary first asks a majority
+  // whether it still leads, and counts as a standby if it hears nothing within 1 s.
   [[nodiscard]] RoleInfo role();
   // False if it is still a standby at the timeout. The handle need not be opened again.
   [[nodiscard]] bool wait_until_primary(std::chrono::nanoseconds timeout);

@@ -5,6 +5,7 @@
 #include "files/file_header.h"
 #include "files/quorum_file.h"
 #include "files/sqlite_neighbours.h"
+#include "pager/standby.h"
 #include "platform/process.h"
 
 namespace wharf {
@@ -37,6 +38,10 @@ Snapshot snapshot_needing_no_host(Database& database) {
 Snapshot snapshot_for_open(Database& database) {
   const bool reads_locally = Database::State::engine_behind(database).pager().options().local_reads;
   return reads_locally ? snapshot_needing_no_host(database) : database.snapshot();
+}
+
+Role presumed_role(Database& database) {
+  return role_of(Database::State::engine_behind(database).pager().log()).role;
 }
 
 bool is_taking_copy(Database& database) {

@@ -25,6 +25,9 @@ bool is_whole_without_log(Database& database);
 Snapshot snapshot_needing_no_host(Database& database);
 Snapshot snapshot_for_open(Database& database);
 
+// Database::role as far as this host knows. It never waits, but a quorum's primary may have been replaced.
+Role presumed_role(Database& database);
+
 // True while a snapshot would wait for this standby's copy, which can take minutes. An event loop waits through a Notifier instead.
 bool is_taking_copy(Database& database);
 

@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "attach/membership.h"
+#include "attach/relay_lock.h"
 #include "base/hooks.h"
 #include "base/scope_exit.h"
 #include "files/file_match.h"
@@ -77,7 +78,9 @@ SessionHeader FileFollower::session_header(const FileSet& files, const FileHeade
 
 void FileFollower::catch_up() {
   const std::lock_guard lock(mutex_);
+  const bool was_member = node_settings(log_.region()).is_member();
   advance({});
+  if (!was_member && node_settings(log_.region()).is_member()) advance({});  // now with the relay's locks
 }
 
 void FileFollower::catch_up_with_roots() {
@@ -105,10 +108,14 @@ Lookout::Sight FileFollower::hold_newest() {
       holds_.hold(position);
       end = position;
     });
-    if (const Sight last{state_.end(), log_.region()->history.inherited.point()};
-        last.point.position == end && has_tail(log_.region()) && await_confirmation(last.point, lock))
+    const Region& region = log_.region();
+    const NodeMode mode = node_mode(region);
+    const bool is_shut = mode == NodeMode::shut_primary || mode == NodeMode::shut_quorum_member;
+    if (const Sight last{state_.end(), region->history.inherited.point(), is_shut};
+        last.point.position == end && has_tail(region) && await_confirmation(last.point, lock))
       return holds_.hold(end), last;
-    const Sight sight{confirmed(log_.region()), log_.region()->history.inherited.point()};
+    const Sight sight{confirmed(region), region->history.inherited.point(),
+                      is_shut || (is_in_quorum(region) && has_tail(region))};
     if (sight.point.position == end) return holds_.hold(end), sight;
     if (try_hold_late(sight.point.position)) return sight;
   }
@@ -165,22 +172,37 @@ bool FileFollower::was_overlooked(LogPosition position, LogPosition target) {
   return holds_.was_overlooked(position);
 }
 
+// A relay opens a session only once that has all that it must show, so its locks are read before the files.
+uint32_t FileFollower::read_relays_locks() const {
+  if (!node_settings(log_.region()).is_member()) return 0;
+  const Opened how = is_in_quorum(log_.region()) ? Opened::in_quorum : Opened::as_primary;
+  return RelayLock::is_held(files_.main(), how) ? static_cast<uint32_t>(how) : 0;
+}
+
 void FileFollower::advance(const AtEnd& at_end, Needs needs) {
   needs_ = needs;
+  const uint32_t opened = read_relays_locks();
   const Deadline deadline(options_.timeout.count());
   std::optional<std::tuple<Outline, LogPosition, Errc>> last_failure;
   for (int looks = 1;; ++looks) {
     bool counts = false;
-    const std::optional<Error> error =
-        caught([&] { counts = look(at_end); }, Errc::corrupt, Errc::incompatible, Errc::io, Errc::read_only);
+    const std::optional<Error> error = caught([&] { counts = look(at_end); }, Errc::corrupt,
+                                              Errc::incompatible, Errc::io, Errc::read_only, Errc::busy);
     if (counts) break;
     reached("onlooker.looks_again");
+    // A flush that has written only one copy may yet be finished.
+    if (error && error->code() == Errc::busy && has_session()) {
+      Deadline(0, &options_.interrupted).check_interrupted(files_.path(), "a writer to finish its flush");
+      if (deadline.passed()) throw Error(*error);
+      continue;
+    }
     const auto failure = error ? std::optional(std::tuple(outline_, reached_, error->code())) : std::nullopt;
     if (std::exchange(last_failure, failure) == failure && error) throw Error(*error);
     if (looks >= looks_before_timeout)
       deadline.check(files_.path(), "this reader to catch up with the writers");
   }
   state_.finish();
+  log_.region()->node.opened.store(opened);
   holds_.note_end_of_log(state_.end().position);
   last_look_counted_ = true;
 }
@@ -319,7 +341,7 @@ void FileFollower::settle_tail(const FileHeader& header, const LogSurvey& survey
     take_in(replay, survey, replay.end, confirm_tail(log_file_.value(), survey.segment_bytes, replay));
   };
   if (needs_ == Needs::commits) return take_in_tail();
-  while (!replay.tail.empty() && caught(take_in_tail, Errc::io)) cut_back_to_root(replay);
+  while (!replay.tail.empty() && caught(take_in_tail, Errc::io, Errc::busy)) cut_back_to_root(replay);
 }
 
 void FileFollower::take_in(Replay& replay, const LogSurvey& survey, LogPosition end, bool is_certain) {

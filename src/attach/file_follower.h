@@ -53,6 +53,7 @@ class FileFollower final : public Lookout {
   void take_in(Replay& replay, const LogSurvey& survey, LogPosition end, bool is_certain = true);
   void take_in_marked_root(const FileHeader& header);
 
+  uint32_t read_relays_locks() const;
   FileHeader read_header() const;
   void check_writer_sees_locks(const FileHeader& header);
   Outline read_outline(bool with_log) const;

@@ -16,12 +16,13 @@ constexpr uint64_t tail_share_max = 4;  // of the log's cap, which must have roo
 void WriteGate::await_roll_call(const Deadline& deadline) const {
   for (const Bell bell(node_.role_bell);;) {
     const uint32_t signal = bell.signal();
-    if (!may_be_replaced(region_)) return;
+    if (node_mode(region_) != NodeMode::shut_primary) return;
     reached("node.awaits_roll_call");
     deadline.check(region_.path(),
                    "this host's relay to hear from each standby that none was promoted; start the relay, "
                    "and see `wharf cluster status`");
     bell.wait(signal, deadline.nap(Deadline::poll_interval));
+    log_.catch_up();
   }
 }
 

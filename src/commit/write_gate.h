@@ -20,8 +20,8 @@ class WriteGate {
   Tenure tenure() const { return node_.gate.load() / states; }
   static bool is_open(uint64_t gate) { return gate % states == open; }
   bool is_open() const {
-    // In this order, since a host that stops confirming alone is no longer in doubt.
-    return !may_be_replaced(region_) && (!awaits_relay(region_) || is_open(node_.gate.load()));
+    const NodeMode mode = node_mode(region_);
+    return mode >= NodeMode::lagging_standby ? is_open(node_.gate.load()) : mode != NodeMode::shut_primary;
   }
   bool is_shut() const {
     return awaits_relay(region_) && node_.gate.load() % states == shut;
@@ -31,7 +31,7 @@ class WriteGate {
   // Waits through a short ban. Errc::not_primary if the gate stays shut, or the tenure is another.
   // While writes are held it waits until the deadline, and then gives Errc::busy.
   void await_open(Tenure began_in, const Deadline& deadline) const;
-  // Waits while may_be_replaced holds, and gives Errc::busy at the deadline.
+  // Waits while the mode is shut_primary, and gives Errc::busy at the deadline.
   void await_roll_call(const Deadline& deadline) const;
   // Whether writers should wait for the tail to be confirmed, because it is long or no quorum answers.
   bool is_tail_too_long() const;

@@ -145,19 +145,27 @@ bool mend_log(const Log& log, const Replay& replay) {
 bool confirm_tail(const platform::File& file, uint32_t segment_bytes, const Replay& replay) {
   const bool is_synced = file.try_sync();
   // Without a write, our sync neither stores bytes whose write-back failed nor hears of that failure.
-  const auto on_disk = [&](const Replay::Record& record) {
-    return file.is_on_disk(record.file_offset, record.bytes) ||
-           file.is_on_disk(other_copy(record.file_offset, segment_bytes), record.bytes);
+  size_t copies = log_copies;  // the fewest that any record has on the disk
+  const auto count_copies = [&] {
+    for (const Replay::Record& record : replay.tail) {
+      const std::array offsets{record.file_offset, other_copy(record.file_offset, segment_bytes)};
+      const auto on_disk = [&](uint64_t offset) { return file.is_on_disk(offset, record.bytes); };
+      copies = std::min<size_t>(copies, std::ranges::count_if(offsets, on_disk));
+    }
   };
-  bool is_stored = false;
-  const std::optional<Error> error =
-      caught([&] { is_stored = std::ranges::all_of(replay.tail, on_disk); }, Errc::io);
+  const std::optional<Error> error = caught(count_copies, Errc::io);
   if (error && is_synced) throw Error(*error);
-  if (!error && !is_stored) {
+  if (error) return false;
+  if (copies == 0) {
     fail(Errc::io, file.path(), "ends with commits that the disk failed to store; open the database once ",
          "with write access, which stores them");
   }
-  return is_stored && is_synced;
+  if (copies < log_copies && is_synced) {
+    reached("onlooker.finds_one_copy");
+    fail(Errc::busy, file.path(), "ends with a commit that has only one copy so far, and may not last; ",
+         "try again, or open the database once with write access");
+  }
+  return is_synced;
 }
 
 }  // namespace wharf

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "feed/shelf.h"
+#include "pager/standby.h"
 #include "txn/engine.h"
 
 namespace wharf::ops {
@@ -24,21 +25,23 @@ inline FeedTime time_of(const feed::FeedMark& mark) {
 
 // Any confirmed prefix will do, so in a cluster it needs no other node.
 inline txn::Engine::WorkspacePtr look_at_feed(txn::Engine& engine) {
-  return engine.begin_confirmed();
+  return engine.begin(txn::Mode::reading, Fresh::any);
 }
 
-// For where the feed starts and ends, which a follower asks first. That shows no row, so with local reads it waits for nobody.
+// For where the feed starts and ends, which a follower asks first. That shows no row, so with local reads no doubt holds it up.
 inline txn::Engine::WorkspacePtr look_at_feeds_ends(txn::Engine& engine) {
-  return engine.pager().options().local_reads ? look_at_feed(engine) : engine.begin_snapshot();
+  return engine.begin(txn::Mode::reading,
+                      engine.pager().options().local_reads ? Fresh::local : Fresh::latest);
 }
 
 // False if the point is from before the feed's start, and Errc::invalid_argument if it is from another history. The feed
 // can vouch for its own commits when the history has forgotten their epoch. A standby that is behind the point waits for it.
 inline bool is_known(txn::Engine& engine, Database& database, Point point) {
-  if (database.role().role == Role::standby && look_at_feed(engine)->lane().point().number < point.number)
+  if (role_of(engine.pager().log()).role == Role::standby &&
+      look_at_feed(engine)->lane().point().number < point.number)
     unrecorded(
-        "a lost commit is told apart below", [&] { engine.begin_fresh(Freshness::at_least(point)); },
-        Errc::outcome_unknown);
+        "a lost commit is told apart below",
+        [&] { await_request(engine.pager(), Freshness::at_least(point)); }, Errc::outcome_unknown);
   bool is_in_reach = false;
   {
     const txn::Engine::WorkspacePtr snapshot = look_at_feed(engine);

@@ -468,8 +468,8 @@ SalvageReport salvage_in_use(const File& source, const platform::Path& target,
   const std::unique_ptr<Pager> pager = try_to_join(source);
   if (!pager) return salvage_files(source, true, target, on_progress);
   const Pager::LanePtr lane = pager->lane();
-  const auto pin = [&] { lane->pin(Start::durable); };
-  const bool may_be_behind = caught([&] { pin_latest(*pager, pin); }, Errc::busy).has_value();
+  const auto pin = [&]() -> Lane& { return lane->pin(Start::durable), *lane; };
+  const bool may_be_behind = caught([&] { pin_fresh(*pager, Fresh::latest, pin); }, Errc::busy).has_value();
   if (may_be_behind) pin();
   LivePages pages(*lane);
   PageId page_limit = source.status().size / lane->page_bytes();

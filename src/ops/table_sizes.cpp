@@ -104,7 +104,8 @@ class Census {
 }  // namespace
 
 std::vector<TableSize> table_sizes(Database& database, Counting counting) {
-  const txn::Engine::WorkspacePtr workspace = Database::State::engine_behind(database).begin_snapshot();
+  const txn::Engine::WorkspacePtr workspace =
+      Database::State::engine_behind(database).begin(txn::Mode::reading, Fresh::usual);
   const std::vector<std::string> names = workspace->table_names();
   std::vector<TableSize> sizes;
   for (const std::string& name : names) {

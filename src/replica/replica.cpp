@@ -1,10 +1,11 @@
 #include "replica/replica.h"
 
+#include "attach/relay_lock.h"
 #include "base/hooks.h"
 #include "base/scope_exit.h"
 #include "files/archive_status.h"
 #include "history/epoch_opener.h"
-#include "pager/standby.h"
+#include "pager/freshness.h"
 #include "replica/lookout.h"
 #include "replica/rewriter.h"
 #include "replica/wire.h"
@@ -52,6 +53,15 @@ struct Replica::Parts {
   }
   bool is_copying() const { return node_settings(region).has(NodeSettings::copying); }
   void flush_later() { pager.outcomes().flush_later(pager.ordered()); }
+  void open(Opened how) {
+    if (!is_spare) lock.take(how);
+    if (is_opened(region, how)) return;
+    reached("replica.opens_session");
+    const auto flag = static_cast<uint32_t>(how);
+    for (uint32_t old; ((old = node.opened.load()) & flag) == 0;)
+      node.opened.compare_exchange(old, old | flag);
+    Bell(node.role_bell).ring();
+  }
   void log_confirmed();
   void notice_reused_numbers(const Place& next);
 
@@ -60,6 +70,7 @@ struct Replica::Parts {
   const Region& region = pager.log().region();
   NodeState& node = region->node;
   WriteGate gate{pager.log()};
+  RelayLock lock{pager.files().main()};
   Recorder recorder{pager};
   CommitLog commits{pager.log()};
   Rewriter rewriter;
@@ -92,6 +103,9 @@ Replica::Replica(Pager& pager, bool is_spare, BeforeGivingUp before_giving_up)
     : parts_(std::make_unique<Parts>(pager, is_spare, std::move(before_giving_up))) {
   Parts& parts = *parts_;
   if (is_spare) return;
+  // A lone database is its own primary, and an earlier relay may have opened this session.
+  if (mode() < NodeMode::shut_primary || is_opened_as_primary()) open_as_primary();
+  if (mode() == NodeMode::quorum_member) parts.open(Opened::in_quorum);
   parts.recorder.become_node({});
   if (!node_settings(parts.region).is_member()) {  // an opening, since only that has member_feature
     parts.recorder.open_generation([](NodeStep& step) {
@@ -102,7 +116,8 @@ Replica::Replica(Pager& pager, bool is_spare, BeforeGivingUp before_giving_up)
   const std::optional<Error> error = caught([&] { parts.finish_what_was_begun(); }, Errc::busy);
   if (error && !is_copying()) throw Error(*error);
   if (error) pager.errors().record("replica.undo", error->what());
-  ask_about_inherited_tail(pager);  // now, since the host may be cut off again before a reader comes
+  // Now, since the host may be cut off again before a reader comes.
+  if (mode() == NodeMode::shut_quorum_member) ask_for_round(parts.region);
 }
 
 Replica::~Replica() {
@@ -280,7 +295,7 @@ Place Replica::begin_epoch(uint64_t epoch, Confirming confirming) {
   const Place first{epoch, parts.recorder.committer().number(), digest};
   parts.flush_later();
   if (!alone) return first;
-  keep_place();
+  open_as_primary();
   parts.recorder.sync();
   return first;
 }
@@ -320,21 +335,23 @@ void Replica::confirm_alone_again() {
   Bell(parts_->node.role_bell).ring();
 }
 
-bool Replica::may_be_replaced() const {
-  return wharf::may_be_replaced(parts_->region);
+NodeMode Replica::mode() const {
+  return node_mode(parts_->region);
 }
 
-// The first round is skipped if nobody has asked for it, so a death half-way releases no later reader.
-void Replica::keep_place() {
-  parts_->node.read_ticket.raise(1);
-  release_reads(1);
-  Bell(parts_->node.role_bell).ring();
+void Replica::open_as_primary() {
+  parts_->open(Opened::as_primary);
+}
+
+bool Replica::is_opened_as_primary() const {
+  return is_opened(parts_->region, Opened::as_primary);
 }
 
 void Replica::join_quorum() {
   allow_writes(false);
   if (has_quorum()) return;
   parts_->recorder.change_durably([](NodeRecord& node) { node.settings.flags |= NodeSettings::by_quorum; });
+  ask_for_round(parts_->region);
 }
 
 bool Replica::has_quorum() const {
@@ -366,11 +383,9 @@ uint64_t Replica::read_ticket() const {
   return parts_->node.read_ticket.load();
 }
 
-bool Replica::has_released_reads() const {
-  return parts_->node.released_ticket.load() != 0;
-}
-
+// The session is opened first, so that one who has had its round finds it open.
 void Replica::release_reads(uint64_t ticket) {
+  if (ticket != 0 && is_in_quorum(parts_->region)) parts_->open(Opened::in_quorum);
   if (parts_->node.released_ticket.raise(ticket)) Bell(parts_->node.readers_bell).ring();
 }
 

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "pager/pager.h"
+#include "shared/node.h"
 
 namespace wharf::replica {
 
@@ -110,9 +111,10 @@ class Replica {
   bool confirms_alone() const;
   // For a primary that confirmed alone until its writes were forbidden, and has followed nobody since. It waits for a sync.
   void confirm_alone_again();
-  // As in shared/node.h. The second call ends that for this session, and so does a promotion, or any release of reads.
-  bool may_be_replaced() const;
-  void keep_place();
+  NodeMode mode() const;
+  // Opens a lagging primary's session for good, and lets onlookers read while this object lasts. A promotion does the same.
+  void open_as_primary();
+  bool is_opened_as_primary() const;  // it stays true if the node stops leading
   // Forbids writes, and makes plain snapshots ask the relay for the latest commit, until the next promotion. It waits for a sync.
   void join_quorum();
   bool has_quorum() const;
@@ -127,8 +129,8 @@ class Replica {
 
   // A reader that wants the latest state takes the next ticket, from 1. This is the last one taken.
   uint64_t read_ticket() const;
-  bool has_released_reads() const;      // in this session
-  void release_reads(uint64_t ticket);  // a lower one than before changes nothing
+  // A lower one than before changes nothing. On a quorum's host the first opens the session, and one is taken for that.
+  void release_reads(uint64_t ticket);
 
   // For Database::role and the stats. Call it whenever the primary is heard from.
   void note_primary(std::string_view address, CommitNumber confirmed_there);

@@ -15,6 +15,8 @@ class Lookout {
   struct Sight {
     LogPoint point;
     LogPoint history_end;  // the last commit before it, and where that commit's epoch ends
+    // The session was shut, or a quorum's host has commits of which the log does not yet say whether they are confirmed.
+    bool may_be_behind = false;
   };
 
   virtual ~Lookout() = default;

@@ -38,7 +38,23 @@ struct NodeSettings {
   bool is_rewriting() const { return has(undoing | copying); }
 };
 
-// Once true, it stays so for the session.
+// What the database is, as of now. The modes are in order: each has what those before it have of a node's log and history.
+enum class NodeMode : uint8_t {
+  lone,
+  archived,  // a node only so that its log is kept. Its history, tickets and backups are a lone database's
+  former_member,  // the same, but with a cluster's history
+  // A member's session starts *shut*, since the cluster may have gone on without it, and only its relay opens it.
+  shut_primary,  // it confirms alone, but gives only local reads until the roll call is over
+  lagging_primary,
+  lagging_standby,     // it never claims to be current, so it needs no opening
+  shut_quorum_member,  // an earlier session may have shown more, so even local reads wait for a first round
+  quorum_member,       // whether it leads is up to commit/write_gate.h
+};
+
+// The flags of NodeState::opened.
+enum class Opened : uint32_t { as_primary = 1, in_quorum = 2 };
+
+// Whether its mode is any but `lone`. Once true, it stays so for the session.
 inline bool is_node(const Region& region) {
   return region->node.settings.key() != no_position;
 }
@@ -47,24 +63,30 @@ inline NodeSettings node_settings(const Region& region) {
   return std::bit_cast<NodeSettings>(region->node.settings.load().value);
 }
 
-// Whether it is a node that is in a cluster, or has been. Any other is a node only so that its log is kept for an archive, and
-// its history, tickets and backups are a lone database's.
-inline bool is_of_cluster(const Region& region) {
-  return is_node(region) && (node_settings(region).is_member() || region->node.epoch.load().value != 0);
+inline bool is_opened(const Region& region, Opened how) {
+  return (region->node.opened.load() & static_cast<uint32_t>(how)) != 0;
 }
 
-// Whether its commits wait for a relay's word before they are confirmed.
-inline bool awaits_relay(const Region& region) {
-  return is_node(region) && !node_settings(region).has(NodeSettings::confirms_alone);
-}
-
-// Whether it confirms alone, but may have been replaced while nobody had it open. It then neither answers nor takes writes until
-// the session's first round has been answered (pager/standby.h).
-inline bool may_be_replaced(const Region& region) {
-  if (!is_node(region)) return false;
+inline NodeMode node_mode(const Region& region) {
+  if (!is_node(region)) return NodeMode::lone;
   const NodeSettings settings = node_settings(region);
-  return settings.has(NodeSettings::confirms_alone) && settings.is_member() &&
-         region->node.released_ticket.load() == 0 && region->node.read_ticket.load() != 0;
+  if (!settings.is_member())
+    return region->node.epoch.load().value == 0 ? NodeMode::archived : NodeMode::former_member;
+  if (settings.has(NodeSettings::confirms_alone))
+    return is_opened(region, Opened::as_primary) ? NodeMode::lagging_primary : NodeMode::shut_primary;
+  if (!settings.has(NodeSettings::by_quorum)) return NodeMode::lagging_standby;
+  return is_opened(region, Opened::in_quorum) ? NodeMode::quorum_member : NodeMode::shut_quorum_member;
+}
+
+// Three ranges of modes. With the first, the history is a cluster's. With the second, only a relay's word confirms a commit.
+inline bool is_of_cluster(const Region& region) {
+  return node_mode(region) >= NodeMode::former_member;
+}
+inline bool awaits_relay(const Region& region) {
+  return node_mode(region) >= NodeMode::lagging_standby;
+}
+inline bool is_in_quorum(const Region& region) {
+  return node_mode(region) >= NodeMode::shut_quorum_member;
 }
 
 // Whether a rewrite has taken back the state at that position, or was half done there.

@@ -73,10 +73,46 @@ Engine::WorkspacePtr Engine::workspace_for_writing() {
   return result;
 }
 
-// Begins after the commits in doubt.
-void Engine::begin_settled(Workspace& workspace, Mode mode, Start start, LogPosition at_least) {
-  pager_.before_transaction();
-  const Disclosure disclosure(pager_.log().region());
+// An exclusive transaction's round comes before its gate, so that nobody else waits for that.
+Engine::WorkspacePtr Engine::begin(Mode mode, Fresh fresh, const ExclusiveOptions* options) {
+  // After outcome_unknown a plain snapshot is taken as the last word, even if it would otherwise be local.
+  std::optional<uint64_t> doubts;
+  if (fresh == Fresh::usual) {
+    if (pager_.options().local_reads) doubts = pager_.outcomes().unsettled_doubts();
+    fresh = pager_.options().local_reads && !doubts ? Fresh::local : Fresh::latest;
+  }
+  WorkspacePtr result = mode == Mode::reading ? nullptr : workspace_for_writing();
+  const auto take_snapshot = [&] {
+    pin_fresh(pager_, fresh, [&]() -> Lane& {
+      if (!result) result = workspace();
+      pager_.before_transaction();
+      mode == Mode::exclusive ? pin_exclusively(*result, *options) : pin(*result, mode, fresh);
+      return result->lane();
+    });
+  };
+  if (mode == Mode::reading) {
+    // That error says that a commit in doubt was undone during the wait for it.
+    while (caught(take_snapshot, Errc::not_primary)) result.reset();
+  } else {
+    take_snapshot();
+    result->note_latest();
+  }
+  if (mode != Mode::exclusive && fresh >= Fresh::latest) check_doubts_are_recoverable(*result);
+  if (doubts) pager_.outcomes().note_settled(*doubts);
+  return result;
+}
+
+// Pins after the commits in doubt.
+void Engine::pin(Workspace& workspace, Mode mode, Fresh fresh) {
+  const Region& region = pager_.log().region();
+  // On a node that is cut off they stay in doubt.
+  if (fresh <= Fresh::local && awaits_relay(region)) return workspace.begin(mode, Start::durable);
+  const bool sees_deferred = fresh == Fresh::with_deferred && last_deferred() > pager_.confirmed();
+  const Start start = sees_deferred ? Start::ordered : Start::durable;
+  // A round has settled all that is ordered, and an onlooker sees a commit as soon as it is in the log's file.
+  const bool settles_all = fresh == Fresh::settled && !awaits_relay(region) && !pager_.log().is_followed();
+  const LogPosition at_least = settles_all ? region->log.head.key() : no_position;
+  const Disclosure disclosure(region);
   const LogPosition orphaned = pager_.outcomes().must_see();
   const LogPosition must_see = std::max({orphaned, disclosure.must_see(), at_least});
   const LogPosition confirmed = start == Start::durable ? last_position : pager_.confirmed();
@@ -109,77 +145,7 @@ void Engine::check_doubts_are_recoverable(Workspace& workspace) {
        "); to save its rows, take a backup or ask for a local read");
 }
 
-Engine::WorkspacePtr Engine::begin_latest(LogPosition at_least) {
-  WorkspacePtr result;
-  const auto pin = [&] { begin_settled(*(result = workspace()), Mode::reading, Start::durable, at_least); };
-  // That error says that a commit in doubt was undone during the wait for it.
-  while (caught([&] { pin_latest(pager_, pin); }, Errc::not_primary)) result.reset();
-  check_doubts_are_recoverable(*result);
-  return result;
-}
-
-// On a node that is cut off, commits in doubt stay so.
-Engine::WorkspacePtr Engine::begin_confirmed() {
-  for (WorkspacePtr result = workspace();;) {
-    if (awaits_relay(pager_.log().region())) {
-      pager_.before_transaction();
-      result->begin(Mode::reading, Start::durable);
-      return result;
-    }
-    if (!caught([&] { begin_settled(*result, Mode::reading, Start::durable); }, Errc::not_primary))
-      return result;
-  }
-}
-
-Engine::WorkspacePtr Engine::begin_local() {
-  await_inherited_tail(pager_);
-  return begin_confirmed();
-}
-
-// After outcome_unknown a plain snapshot is taken as the last word, even if it would otherwise be local.
-Engine::WorkspacePtr Engine::begin_snapshot() {
-  if (!pager_.options().local_reads) return begin_latest(no_position);
-  const std::optional<uint64_t> doubts = pager_.outcomes().unsettled_doubts();
-  if (!doubts) return begin_local();
-  WorkspacePtr result = begin_latest(no_position);
-  pager_.outcomes().note_settled(*doubts);
-  return result;
-}
-
-Engine::WorkspacePtr Engine::begin_fresh(const Freshness& freshness) {
-  if (freshness.kind == Freshness::Kind::local) return begin_local();
-  if (freshness.kind != Freshness::Kind::latest) {
-    await_at_least(pager_, freshness);
-    return begin_confirmed();
-  }
-  check_can_settle(pager_);
-  // Where no relay confirms commits, an onlooker sees one as soon as it is in the log's file.
-  const Region& region = pager_.log().region();
-  return begin_latest(awaits_relay(region) || pager_.log().is_followed() ? no_position
-                                                                         : region->log.head.key());
-}
-
-Engine::WorkspacePtr Engine::begin_writing(bool sees_deferred) {
-  WorkspacePtr result = workspace_for_writing();
-  pin_latest(pager_, [&] {
-    const bool has_deferred = last_deferred() > pager_.confirmed();
-    begin_settled(*result, Mode::writing, sees_deferred && has_deferred ? Start::ordered : Start::durable);
-  });
-  result->note_latest();
-  check_doubts_are_recoverable(*result);
-  return result;
-}
-
-// The round comes before the gate, so that nobody else waits for it.
-Engine::WorkspacePtr Engine::begin_exclusive(const ExclusiveOptions& options) {
-  WorkspacePtr result = workspace_for_writing();
-  pager_.before_transaction();
-  pin_latest(pager_, [&] { begin_alone(*result, options); });
-  result->note_latest();
-  return result;
-}
-
-void Engine::begin_alone(Workspace& workspace, const ExclusiveOptions& options) {
+void Engine::pin_exclusively(Workspace& workspace, const ExclusiveOptions& options) {
   const Deadline usual = pager_.deadline();
   Deadline deadline = options.timeout ? usual.for_step(options.timeout->count()) : usual;
   if (options.more_time) deadline.extend_by(options.more_time);

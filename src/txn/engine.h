@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "pager/freshness.h"
 #include "pager/idle_pool.h"
 #include "txn/large/cleanup.h"
 #include "txn/priority/claims.h"
@@ -25,11 +26,8 @@ class Engine {
 
   WorkspacePtr workspace();              // with no transaction begun
   WorkspacePtr workspace_for_writing();  // the same, once the handle and its host take writes
-  WorkspacePtr begin_snapshot();
-  WorkspacePtr begin_fresh(const Freshness& freshness);
-  WorkspacePtr begin_confirmed();  // any confirmed prefix, which needs no other node
-  WorkspacePtr begin_writing(bool sees_deferred);
-  WorkspacePtr begin_exclusive(const ExclusiveOptions& options);
+  // Begins every transaction but those of update.h. `options` are for Mode::exclusive, which sees all that is ordered.
+  WorkspacePtr begin(Mode mode, Fresh fresh, const ExclusiveOptions* options = nullptr);
 
   LogPosition last_deferred() { return pager_.outcomes().last_deferred(); }
   // For a forked child, which cannot see the shared state: the same, unless the application has been told that it is durable.
@@ -79,10 +77,8 @@ class Engine {
 
  private:
   WorkspacePtr idle_workspace();
-  WorkspacePtr begin_latest(LogPosition at_least);
-  WorkspacePtr begin_local();
-  void begin_settled(Workspace& workspace, Mode mode, Start start, LogPosition at_least = no_position);
-  void begin_alone(Workspace& workspace, const ExclusiveOptions& options);
+  void pin(Workspace& workspace, Mode mode, Fresh fresh);
+  void pin_exclusively(Workspace& workspace, const ExclusiveOptions& options);
   void check_doubts_are_recoverable(Workspace& workspace);
   bool try_disclose(Workspace& workspace);
 

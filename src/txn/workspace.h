@@ -25,8 +25,7 @@ class Workspace {
 
   // Starts a transaction, in place of any earlier one.
   void begin(Mode mode, Start start);
-  void
-  note_latest();  // it was begun through pin_latest. Errc::not_primary if its host was replaced meanwhile
+  void note_latest();  // it was begun through pin_fresh. Errc::not_primary if its host was replaced meanwhile
   // For one that may not have been, before its reads count with no write of its own being confirmed. It takes the round now.
   // Errc::not_primary if another host may have committed since it began.
   void check_was_latest(const Deadline& deadline);

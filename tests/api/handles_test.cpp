@@ -96,7 +96,7 @@ TEST_F(TinyApi, ALayerIsToldFromAnEarlierOneThatHadItsPages) {
     load(numbered_rows(1000, 100, round * 1000));
     instrumented::always_choose(nullptr);
     const txn::Shape shape = [&] {
-      const auto workspace = Database::State::engine_behind(db()).begin_snapshot();
+      const auto workspace = Database::State::engine_behind(db()).begin(txn::Mode::reading, Fresh::usual);
       return workspace->open(table_);
     }();
     db().checkpoint();

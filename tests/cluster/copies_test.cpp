@@ -85,6 +85,7 @@ class Copies : public testing::Test {
     while (standby_->last() != primary_->last()) copy_parts(1);
   }
   void expect_same_rows() {
+    for (Side* side : {&primary_, &standby_}) (*side)->release_reads((*side)->read_ticket());
     Database copy = standby_.open();
     ASSERT_THAT(check(copy).damage, testing::IsEmpty());
     Snapshot copied = copy.snapshot();

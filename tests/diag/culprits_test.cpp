@@ -101,7 +101,7 @@ TEST_F(Diagnostics, ASlowBodyIsBlamedAndThoseWhoWaitForItAreNot) {
 TEST_F(Diagnostics, AWaiterBlamesWhoeverIsAtTheHeadOfTheLine) {
   const Database head = open_as("head"), middle = open_as("middle");
   const auto begin = [](const Database& database) {
-    return Database::State::engine_behind(database).begin_writing(true);
+    return Database::State::engine_behind(database).begin(txn::Mode::writing, Fresh::with_deferred);
   };
   const auto first = begin(head), second = begin(middle), last = begin(db());
   for (const auto& [waiter, holder] :

@@ -10,6 +10,7 @@
 #include "base/record_tables.h"
 #include "history/backup_tokens.h"
 #include "operations/fixture.h"
+#include "pager/freshness.h"
 #include "replica/copy_receiver.h"
 #include "replica/copy_sender.h"
 #include "replica/tap.h"
@@ -55,10 +56,12 @@ struct Node {
     relay.confirm(relay.last().number);
     sync();
   }
+  void answer_round() { relay.release_reads(ask_for_round(pager_of(db).log().region())); }
   void lead(uint64_t epoch) {
     relay.begin_epoch(epoch, Confirming::by_quorum);
     confirm_all();
     relay.allow_writes(true);
+    answer_round();
   }
   void follow(Node& primary) {
     for (std::vector<Shipped> commits;
@@ -111,6 +114,7 @@ class Nodes : public testing::Test {
     a().relay.set_log_keep_bytes(64 << 20);
     a().lead(1);
     b().follow(a());
+    b().answer_round();
   }
   // The standby takes over without the primary's tail, which the old primary then undoes.
   void fail_over() {
@@ -415,7 +419,7 @@ TEST_F(Nodes, TheTailStaysUnseenThroughCheckpointsClosesAndCrashes) {
   EXPECT_TRUE(b().rows().contains("tail"));
 }
 
-TEST_F(Nodes, ALocalSnapshotWaitsUntilTheTailOfAnEarlierSessionIsConfirmedOrARoundIsAnswered) {
+TEST_F(Nodes, ALocalSnapshotOfARestartedQuorumsHostWaitsForARound) {
   start_quorum();
   for (const bool is_kept : {true, false}) {
     const CommitNumber before = b().relay.last().number;
@@ -424,7 +428,9 @@ TEST_F(Nodes, ALocalSnapshotWaitsUntilTheTailOfAnEarlierSessionIsConfirmedOrARou
     b_.reset();
     if (is_kept) {
       crash_after(b_path_, node_options(), [&](Database& db) {
-        Replica(pager_of(db)).confirm(before + 1);
+        Replica relay(pager_of(db));
+        relay.confirm(before + 1);
+        relay.release_reads(relay.read_ticket());
         EXPECT_EQ(db.snapshot().point().number, before + 1);
       });
     }
@@ -433,7 +439,8 @@ TEST_F(Nodes, ALocalSnapshotWaitsUntilTheTailOfAnEarlierSessionIsConfirmedOrARou
     EXPECT_THAT([&] { return hasty.snapshot(); },
                 testing::Throws<Error>(testing::Property(&Error::code, Errc::busy)));
     auto rows = std::async(std::launch::async, [&] { return b().rows(); });
-    is_kept ? b().confirm_all() : b().relay.release_reads(b().relay.read_ticket());
+    if (is_kept) b().confirm_all();
+    b().answer_round();
     EXPECT_EQ(rows.get(), (Rows{{"first", "row"}, {"kept", "1"}}));
   }
 }
@@ -471,6 +478,58 @@ TEST_F(Nodes, ASalvageSaysIfItHasKeptCommitsThatWereNotConfirmed) {
   a().confirm_all();
   a_.reset();
   EXPECT_THAT(salvage(a_path_, dir_.file("confirmed")).losses, testing::IsEmpty());
+}
+
+// Its files may be from any earlier time, and need have no tail.
+TEST_F(Nodes, AQuorumsHostGivesNoLocalReadOfAnyKindBeforeItsFirstRound) {
+  start_quorum();
+  b().confirm_all();
+  b_.reset();
+  b_.emplace(b_path_);
+  Database member = Database::open(b_path_, node_options(20ms));
+  Database onlooker = open_as_onlooker(b_path_, node_options(20ms));
+  const WriteBytes discard = [](Bytes /*bytes*/) {};
+  for (Database* db : {&member, &onlooker}) {
+    EXPECT_THAT([&] { (void)db->snapshot(); }, FailsWith(Errc::busy, "relay"));
+    EXPECT_THAT([&] { backup(*db, discard); }, FailsWith(Errc::busy, "relay"));
+    EXPECT_THAT([&] { (void)feed_status(*db); }, FailsWith(Errc::busy, "relay"));
+    EXPECT_EQ(contents_of(db->snapshot(Freshness::at_least(Ticket())))["t"], first_rows_);
+  }
+  salvage(b_path_, dir_.file("salvaged"));
+  EXPECT_EQ(contents_of(dir_.file("salvaged"))["t"], first_rows_);
+
+  b().confirm_all();
+  b().answer_round();
+  for (Database* db : {&member, &onlooker}) EXPECT_EQ(contents_of(db->snapshot())["t"], first_rows_);
+  b_.reset();
+  EXPECT_EQ(contents_of(member.snapshot())["t"], first_rows_);
+  EXPECT_THAT([&] { (void)onlooker.snapshot(); }, FailsWith(Errc::busy, "relay"));
+}
+
+TEST_F(Nodes, AnOnlookerOfALaggingPrimaryReadsOnlyBesideARelayThatHasOpenedTheSession) {
+  start_lagging();
+  Options options = node_options(20ms);
+  options.local_reads = false;
+  Database onlooker = open_as_onlooker(a_path_, options);
+  EXPECT_EQ(onlooker.role().role, Role::primary);
+  EXPECT_EQ(contents_of(onlooker.snapshot())["t"], first_rows_);
+  a_.reset();
+  EXPECT_THAT([&] { (void)onlooker.snapshot(); }, FailsWith(Errc::busy, "relay"));
+  EXPECT_THAT([&] { (void)onlooker.holds({1, 1}); }, FailsWith(Errc::busy, "relay"));
+  EXPECT_EQ(onlooker.role().role, Role::standby);
+  EXPECT_EQ(contents_of(onlooker.snapshot(Freshness::local()))["t"], first_rows_);
+  a_.emplace(a_path_);
+  a().relay.open_as_primary();
+  EXPECT_EQ(contents_of(onlooker.snapshot())["t"], first_rows_);
+}
+
+TEST_F(Nodes, AQuorumsPrimaryCallsItselfThatOnlyIfARoundIsAnswered) {
+  start_quorum();
+  EXPECT_EQ(a().db.role().role, Role::standby);
+  EXPECT_FALSE(a().db.wait_until_primary(0s));
+  a().relay.release_reads(UINT64_MAX);
+  EXPECT_EQ(a().db.role().role, Role::primary);
+  EXPECT_TRUE(a().db.wait_until_primary(0s));
 }
 
 TEST_F(Nodes, ASalvageOfAHostInUseSaysIfItCouldNotLearnTheLatestCommit) {
@@ -1014,7 +1073,9 @@ TEST_F(Nodes, AnOnlookerSeesOnlyConfirmedCommitsAndGetsNoRound) {
   EXPECT_THAT([&] { return open_as_onlooker(a_path_).snapshot(); }, FailsWith(Errc::busy, "local read"));
   a().put_deferred("undone", "1");
   a().sync();
-  Snapshot old = reader.snapshot();
+  EXPECT_THAT([&] { return open_as_onlooker(a_path_, node_options(20ms)).snapshot(); },
+              FailsWith(Errc::busy, "up to date"));  // the log cannot show whether others have seen that
+  Snapshot old = reader.snapshot(Freshness::at_least(Ticket()));
   fail_over();
   b().put_deferred("new", "2");
   b().confirm_all();

@@ -92,11 +92,26 @@ TEST_F(UnusualHost, AnOnlookersCheckFindsNoDamageWhileTheLogEndsWithAFailedWrite
   });
 }
 
+// One fault would take such a commit back after it had been shown.
+TEST_F(UnusualHost, AnOnlookerRefusesACommitThatHasOnlyOneCopyUntilAWriterHasOpened) {
+  crash_after(path_, {}, [&](Database& writer) {
+    put_rows(writer, "t", {{"key", "old"}});
+    instrumented::on_step([&](std::string_view step) {
+      if (step == "flush.before_twin" && read_file(path_ + "-commits").find("newest") != std::string::npos)
+        _exit(0);
+    });
+    put_rows(writer, "t", {{"key", "the newest value"}});
+  });
+  EXPECT_THAT([&] { return open_as_onlooker(path_).snapshot(); }, FailsWith(Errc::busy, "only one copy"));
+  const Database writer = Database::open(path_);
+  EXPECT_EQ(contents_of(open_as_onlooker(path_).snapshot())["t"].at("key"), "the newest value");
+}
+
 // By whether direct reads still work, which proves nothing there.
 class FlushInDoubt : public OtherUser, public testing::WithParamInterface<bool> {};
 INSTANTIATE_TEST_SUITE_P(, FlushInDoubt, testing::Bool());
 
-TEST_P(FlushInDoubt, IsReadAroundAndBackedUp) {
+TEST_P(FlushInDoubt, IsReadAroundAndBackedUpOnlyIfDamageIsAllowed) {
   in_child([&] {
     Database database = Database::open(path_);
     put_rows(database, "t", contents_.at("t"));
@@ -118,7 +133,8 @@ TEST_P(FlushInDoubt, IsReadAroundAndBackedUp) {
     EXPECT_THAT([&] { std::ignore = snapshot.get(snapshot.find_table("doubt").value(), "key"); },
                 FailsWith(Errc::io, "was being flushed"));
     calls.on_sync = nullptr;
-    const Point point = backup(database, dir_.file("backup")).point;
+    EXPECT_THAT([&] { backup(database, dir_.file("backup")); }, FailsWith(Errc::io, "may not have stored"));
+    const Point point = backup(database, dir_.file("backup"), {.allow_damage = true}).point;
     EXPECT_THAT([&] { return database.holds(point); }, FailsWith(Errc::outcome_unknown));
   });
   restore({dir_.file("backup")}, dir_.file("restored"));

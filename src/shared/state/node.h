@@ -29,6 +29,10 @@ struct NodeState {
   Atomic<CommitNumber> undone_after, undone_to;
   Atomic<uint64_t> reused_tag;
 
+  // shared/node.h. Only the relay sets a flag, after it has taken its lock (attach/relay_lock.h), and none is ever cleared. In an
+  // onlooker's memory they show which of those locks its last look found.
+  Atomic<uint32_t> opened;
+
   // commit/write_gate.h. Only the relay changes these.
   Atomic<uint64_t> gate;
   Counter banned_at;
@@ -58,6 +62,7 @@ struct NodeState {
   // pager/freshness.h. Readers raise the first, and the relay the second.
   alignas(128) Atomic<uint64_t> read_ticket;
   Atomic<uint64_t> released_ticket;
+  Atomic<uint64_t> overdue_ticket;  // a hint: the last that `role` gave up waiting for
   BellState readers_bell;
   alignas(128) BellState relay_bell;
 

@@ -36,7 +36,8 @@ void BulkLoad::switch_to(Table table) {
   // A tree keeps its spare pages until the commit, which adds up if there are many.
   constexpr size_t many_trees = 64;
   const uint32_t expected_pages = trees_.size() < many_trees ? 0 : 1;
-  if (!trees_.contains(table.id)) read_as_empty(*engine_.begin_writing(true), table, Errc::invalid_argument);
+  if (!trees_.contains(table.id))
+    read_as_empty(*engine_.begin(Mode::writing, Fresh::with_deferred), table, Errc::invalid_argument);
   current_ =
       &trees_.try_emplace(table.id, engine_, workspace_->lane(), expected_pages, images_).first->second;
 }

@@ -36,6 +36,7 @@ struct Host {
   std::array<Process*, 3> workers{};
   Nanos down_until = 0;
   Backups::Chain backups{};
+  Ledger::State shown = 0;  // the newest that any of its readers saw, even before its disk was put back
 
   // The relay's.
   bool listens = false;

@@ -254,6 +254,7 @@ void Meddler::restore(Host& host) {
   host.wants_image = true;
   forget_soon(host, [this, &host] {
     host.is_restored = host.image.has_value();
+    if (host.image) host.shown = 0;  // with its memory it cannot know that it has gone back
     if (host.image) replace_files(world_, host.folder, host.image->files);
   });
 }

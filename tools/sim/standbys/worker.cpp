@@ -1,4 +1,5 @@
 // A client of one node. It neither knows nor asks whether that is the primary.
+#include "api/for_bindings.h"
 #include "base/scope_exit.h"
 #include "standbys/cluster.h"
 #include "wharf/operations.h"
@@ -18,7 +19,7 @@ class NodeClient {
         ledger_(cluster.ledger),
         random_(world_.random),
         database_(Database::open(host.path, node_options(world_.plan))),
-        table_(database_.snapshot(Freshness::local()).find_table("rows").value()) {}
+        table_(snapshot_needing_no_host(database_).find_table("rows").value()) {}
 
   void run() {
     while (!cluster_.is_ending && !random_.one_in(cluster_.has_light_work ? 0 : 40)) {
@@ -29,7 +30,7 @@ class NodeClient {
         call.require_excuse(error);
       }
       const Nanos usual = world_.plan.sync_time + 100 * microsecond;
-      const bool rests = world_.actions_left <= 0 || database_.role().role == Role::standby;
+      const bool rests = world_.actions_left <= 0 || presumed_role(database_) == Role::standby;
       const uint64_t nap = cluster_.has_light_work
                                ? random_.below(world_.plan.seed % 2 == 0 ? 8 * millisecond : 40 * millisecond)
                                : random_.scaled(microsecond, rests ? 40 * usual : usual);
@@ -58,7 +59,7 @@ class NodeClient {
   }
 
   void act_lightly() {
-    if (world_.actions_left >= 0 && database_.role().role == Role::primary && !random_.one_in(3))
+    if (world_.actions_left >= 0 && presumed_role(database_) == Role::primary && !random_.one_in(3))
       return write(random_.between(6, 13));
     const State newest = ledger_.newest_seen();
     checked(database_.snapshot(), newest);
@@ -155,7 +156,8 @@ class NodeClient {
 
   // Or until the faults stop.
   void sleep_until(Role role) {
-    while (world_.actions_left > 0 && database_.role().role != role) world_.scheduler.sleep(2 * millisecond);
+    while (world_.actions_left > 0 && presumed_role(database_) != role)
+      world_.scheduler.sleep(2 * millisecond);
   }
 
   Snapshot checked(Snapshot snapshot, State must_see) {
@@ -164,6 +166,7 @@ class NodeClient {
     if (!ledger_.includes(state, must_see) || !ledger_.includes(state, seen_))
       world_.violate("a snapshot has state ", state, ", and had to see ", must_see, " and ", seen_);
     seen_ = state;
+    if (ledger_.includes(state, host_.shown)) host_.shown = state;
     return snapshot;
   }
 
@@ -173,7 +176,11 @@ class NodeClient {
     const State newest = ledger_.newest_seen();
     if (std::optional<Snapshot> held = std::exchange(held_, std::nullopt)) ledger_.check_rows(*held, table_);
     if (!cluster_.by_quorum || random_.one_in(2)) {
-      held_ = checked(database_.snapshot(Freshness::local()), 0);
+      const State shown = cluster_.by_quorum ? host_.shown : 0;
+      held_ = checked(database_.snapshot(Freshness::local()), shown);
+    } else if (random_.one_in(4)) {
+      // A host that still leads has all that anyone has seen.
+      if (database_.role().role == Role::primary) checked(database_.snapshot(Freshness::local()), newest);
     } else if (random_.one_in(3)) {
       State state = 0;
       database_.update([&](Transaction& transaction) { state = ledger_.check_rows(transaction, table_); });

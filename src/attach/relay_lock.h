@@ -1,0 +1,27 @@
+// How an onlooker, who cannot see the shared memory, learns that a member's session is open (shared/node.h). The relay holds a byte
+// lock on the main file for each way in which it has opened that. The lock is exclusive, so only a writer of the file can take it.
+//
+// The relay takes the lock before it opens the session. It goes with the relay, and onlookers then take the session for shut.
+#pragma once
+
+#include "platform/file.h"
+#include "shared/node.h"
+
+namespace wharf {
+
+class RelayLock {
+ public:
+  explicit RelayLock(const platform::File& main) : main_(main) {}
+  RelayLock(const RelayLock&) = delete;
+  RelayLock& operator=(const RelayLock&) = delete;
+  ~RelayLock();
+
+  void take(Opened how);  // if another program's lock is in the way, the next call tries again
+  static bool is_held(const platform::File& main, Opened how);
+
+ private:
+  const platform::File& main_;
+  uint32_t taken_ = 0;
+};
+
+}  // namespace wharf

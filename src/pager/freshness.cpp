@@ -1,0 +1,151 @@
+#include "pager/freshness.h"
+
+#include "base/hooks.h"
+#include "commit/quorum_wait.h"
+#include "pager/standby.h"
+#include "platform/output.h"
+#include "shared/confirmed.h"
+
+namespace wharf {
+namespace {
+
+constexpr platform::Nanos onlookers_nap = 2 * platform::millisecond;
+
+[[noreturn]] void fail_cannot_ask(const Pager& pager, std::string_view what) {
+  fail(Errc::busy, pager.path(), "a reader without write access cannot ask ", what,
+       "; ask for a local read, or use a handle that may write the files");
+}
+
+// The host's relay has gone on to the new file. That is in this handle's folder, or in one that has taken the folder's place.
+void check_is_not_replaced(const FileSet& files) {
+  const auto is_another = [&](const platform::Path& path) { return is_name_of(path, files.main()) == false; };
+  if (!is_another(files.path()) && !is_another(files.path().text())) return;
+  fail(Errc::incompatible, files.path(),
+       "is no longer the file that this handle opened, and no relay answers for that one; close the handle, "
+       "and open the database again");
+}
+
+[[noreturn]] void fail_unanswered(const Pager& pager, const Deadline& deadline) {
+  check_is_not_replaced(pager.files());
+  deadline.check_interrupted(pager.path(), "the cluster to answer");
+  fail<TimedOut>(
+      Errc::busy, pager.path(),
+      "timed out waiting for the cluster to say which commit is the latest; see that its relay runs "
+      "and reaches the other hosts",
+      node_mode(pager.log().region()) == NodeMode::shut_quorum_member
+          ? ". Even local reads need one such answer after a restart"
+          : ", or ask for a local read, which may be out of date");
+}
+
+// False at the deadline, or if it is interrupted.
+bool await_round(const Region& region, uint64_t ticket, const Deadline& deadline) {
+  NodeState& node = region->node;
+  for (const Bell bell(node.readers_bell);;) {
+    const uint32_t signal = bell.signal();
+    if (node.released_ticket.load() >= ticket || !awaits_relay(region)) return true;
+    if (deadline.interrupted() || deadline.passed()) return false;
+    bell.wait(signal, deadline.nap(platform::second));
+  }
+}
+
+void await_at_least(Pager& pager, const Freshness& freshness) {
+  const Deadline deadline = pager.deadline();
+  bool is_finding = false;
+  const auto find = [&] {
+    is_finding = true;
+    const Finding found =
+        freshness.point
+            ? pager.ask_history([&](const History& history) { return history.find(*freshness.point); })
+            : pager.find(freshness.ticket);
+    is_finding = false;
+    return found;
+  };
+  // Here Errc::outcome_unknown says that the commit was lost, so a flush that is slow or fails must not give it.
+  Fate fate = Fate::pending;
+  const std::optional<Error> doubt =
+      caught([&] { fate = await_settled(pager, find, deadline).fate; }, Errc::outcome_unknown);
+  if (doubt && is_finding)
+    throw Error(*doubt);  // the ticket was lost, which a second look may no longer know
+  if (doubt) fate = find().fate;
+  if (fate == Fate::confirmed) return;
+  if (fate != Fate::pending) {
+    fail(Errc::outcome_unknown, pager.path(), "does not have commit ", freshness.point.value().number,
+         " of that epoch, or no longer knows whether it has; read the data to find out");
+  }
+  deadline.check(pager.path(), "this node to catch up with that commit");
+  fail(Errc::io, pager.path(),
+       "cannot show that commit until this host has stored it: ", doubt.value().what());
+}
+
+}  // namespace
+
+uint64_t ask_for_round(const Region& region) {
+  const uint64_t ticket = region->node.read_ticket.fetch_add(1) + 1;
+  Bell(region->node.relay_bell).ring();
+  reached("node.took_read_ticket");
+  return ticket;
+}
+
+bool is_round_answered(const Region& region) {
+  NodeState& node = region->node;
+  const uint64_t ticket = ask_for_round(region);
+  const bool is_stalled = node.overdue_ticket.load() > node.released_ticket.load();
+  if (await_round(region, ticket, Deadline(is_stalled ? 0 : quorum_stall_time))) return true;
+  if (!is_stalled) node.overdue_ticket.raise(ticket);
+  return false;
+}
+
+void await_latest(const Pager& pager, const Deadline& deadline) {
+  const Region& region = pager.log().region();
+  WriteGate(pager.log()).await_roll_call(deadline);
+  if (!awaits_relay(region)) return;
+  if (pager.log().is_followed()) fail_cannot_ask(pager, "the cluster which commit is the latest");
+  if (!await_round(region, ask_for_round(region), deadline)) fail_unanswered(pager, deadline);
+}
+
+void await_fresh(const Pager& pager, Fresh fresh) {
+  switch (node_mode(pager.log().region())) {
+    case NodeMode::lone:
+    case NodeMode::archived:
+    case NodeMode::former_member:
+    case NodeMode::lagging_primary:
+      return;
+    case NodeMode::shut_primary:
+    case NodeMode::lagging_standby:
+    case NodeMode::quorum_member:
+      if (fresh <= Fresh::local) return;
+      break;
+    case NodeMode::shut_quorum_member:
+      if (fresh == Fresh::any) return;
+      reached("node.awaits_first_round");
+  }
+  await_latest(pager, pager.deadline());
+}
+
+bool is_fresh_for_onlooker(const Pager& pager, const Lane& lane, Fresh fresh, const Deadline& deadline) {
+  const Region& region = pager.log().region();
+  if (fresh == Fresh::any || (fresh == Fresh::local && !is_in_quorum(region))) return true;
+  if (fresh != Fresh::local && awaits_relay(region))
+    fail_cannot_ask(pager, "the cluster which commit is the latest");
+  if (!lane.may_be_behind()) return true;
+  reached("onlooker.awaits_relay");
+  deadline.check(pager.path(),
+                 "this host's relay to show that the host is up to date; see that the relay runs and reaches "
+                 "the other hosts");
+  platform::sleep_for(deadline.nap(onlookers_nap));
+  return false;
+}
+
+Fresh await_request(Pager& pager, const Freshness& request) {
+  if (request.kind == Freshness::Kind::local) return Fresh::local;
+  if (request.kind == Freshness::Kind::at_least) {
+    await_at_least(pager, request);
+    return Fresh::any;
+  }
+  await_membership_for_final_answer(pager);
+  if (const Lookout* lookout = pager.files().lookout(); lookout != nullptr && lookout->has_session())
+    fail_cannot_ask(pager, "the writers to settle commits that are in doubt");
+  return Fresh::settled;
+}
+
+}  // namespace wharf
