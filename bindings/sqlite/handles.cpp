@@ -136,6 +136,11 @@ Database Handle::database() const {
   return opened;
 }
 
+Role Handle::presumed_role() const {
+  Database current = database();
+  return wharf::presumed_role(current);
+}
+
 void Handle::check_has_its_name() const {
   if (file_at(entry_->path) != entry_->file)
     throw Error(Errc::incompatible,

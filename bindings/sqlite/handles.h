@@ -28,6 +28,7 @@ class Handle {
   // Only a writer makes a database of an empty file, and it may be SQLite's own. Until then a reader leaves the file unopened.
   bool is_empty() const;
   Database database() const;
+  Role presumed_role() const;  // which never waits
   // Makes the main file whole, if nobody else has it open and no other connection has a transaction.
   bool try_make_whole() const;
 

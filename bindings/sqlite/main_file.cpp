@@ -55,7 +55,7 @@ Snapshot MainFile::take_snapshot() {
     return handle_.database().snapshot();
   } catch (const Error& error) {
     if (error.code() == Errc::busy && !std::exchange(has_explained_busy_, true)) {
-      const bool may_help = handle_.database().role().role != Role::lone && !local_reads_from_environment();
+      const bool may_help = handle_.presumed_role() != Role::lone && !local_reads_from_environment();
       std::fprintf(stderr, "wharf: %s%s\n", error.what(),
                    may_help ? " (WHARF_LOCAL_READS=1 asks for local reads)" : "");
     }
@@ -158,6 +158,7 @@ int MainFile::begin() {
   if (was_empty_) return SQLITE_OK;
   ClusterWait wait(handle_.database(), busy_handler_);
   const int code = guarded(SQLITE_IOERR_LOCK, [&] {
+    if (!read_only_) locks_.announce(journal_mode());
     const bool has_turn = try_take_turn(wait);
     if (!try_lock_as_reader(wait)) return SQLITE_BUSY;
     if (!has_turn && !snapshot_) begin_reading();
@@ -177,7 +178,7 @@ void MainFile::begin_reading() {
 
 // The snapshot may have waited through an election, which this host may have won.
 bool MainFile::begin_reading_if_standby() {
-  const auto is_standby = [&] { return handle_.database().role().role == Role::standby; };
+  const auto is_standby = [&] { return handle_.presumed_role() == Role::standby; };
   if (!is_standby()) return false;
   begin_reading();
   if (!is_standby()) snapshot_.reset();
@@ -209,7 +210,8 @@ JournalMode MainFile::journal_mode() const {
 // It comes after the wait for a turn, or a commit and the next in line would wait for each other. The turn passes on just
 // before its last holder unlocks, so it is kept while that one is waited for.
 bool MainFile::try_lock_as_reader(ClusterWait& wait) {
-  for (Clock::time_point paid_until; !locks_.try_read(journal_mode());
+  const bool stands_alone = connection_ != nullptr && sqlite3_get_autocommit(*connection_) != 0;
+  for (Clock::time_point paid_until; !locks_.try_read(journal_mode(), stands_alone);
        std::this_thread::sleep_for(lock_nap)) {
     if (Clock::now() < paid_until) continue;
     const std::chrono::nanoseconds more = writer_ ? wait.more_time() : 0ns;

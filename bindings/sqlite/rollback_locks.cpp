@@ -8,6 +8,7 @@
 #include <mutex>
 #include <set>
 #include <system_error>
+#include <thread>
 #include <utility>
 
 namespace wharf::sqlite {
@@ -15,7 +16,9 @@ namespace {
 
 // Far from SQLite's own bytes and the engine's. In this order, each role's rivals are one range.
 constexpr off_t first_byte = off_t{1} << 50;
-enum Byte { reader, strict_reader, strict_writer, writer };
+enum Byte { reader, strict_reader, strict_writer, writer, announcement };
+
+constexpr std::chrono::milliseconds look_lasts{1};
 
 // A forked child shares its parent's locks for as long as it has their descriptors.
 struct Descriptors {
@@ -65,25 +68,51 @@ RollbackLocks::~RollbackLocks() {
 
 void RollbackLocks::open() {
   if (descriptor_ >= 0) return;
+  has_announced_ = false;
   const std::lock_guard lock(descriptors().mutex);
   descriptor_ = ::open(path_.c_str(), O_RDONLY | O_CLOEXEC);
   if (descriptor_ < 0) fail_to_lock(path_);
 }
 
-bool RollbackLocks::try_take(int own, int first_rival, int last_rival) {
+bool RollbackLocks::try_hold(int byte) {
   open();
-  struct flock mine = range_of(F_RDLCK, own, own);
-  if (fcntl(descriptor_, F_OFD_SETLK, &mine) != 0) {
-    if (errno != EAGAIN && errno != EACCES) fail_to_lock(path_);
-    return false;
-  }
-  struct flock rivals = range_of(F_WRLCK, first_rival, last_rival);
-  if (fcntl(descriptor_, F_OFD_GETLK, &rivals) != 0) fail_to_lock(path_);
-  return rivals.l_type == F_UNLCK;
+  struct flock range = range_of(F_RDLCK, byte, byte);
+  if (fcntl(descriptor_, F_OFD_SETLK, &range) == 0) return true;
+  if (errno != EAGAIN && errno != EACCES) fail_to_lock(path_);
+  return false;
 }
 
-bool RollbackLocks::try_read(JournalMode mode) {
+bool RollbackLocks::is_held_by_another(int first, int last) {
+  open();
+  struct flock range = range_of(F_WRLCK, first, last);
+  if (fcntl(descriptor_, F_OFD_GETLK, &range) != 0) fail_to_lock(path_);
+  return range.l_type != F_UNLCK;
+}
+
+bool RollbackLocks::try_take(int own, int first_rival, int last_rival) {
+  return try_hold(own) && !is_held_by_another(first_rival, last_rival);
+}
+
+void RollbackLocks::announce(JournalMode mode) {
+  if (mode != JournalMode::rollback) return;
+  open();
+  if (has_announced_) return;
+  if (!try_hold(announcement)) fail_to_lock(path_);
+  std::this_thread::sleep_for(look_lasts);
+  has_announced_ = true;
+}
+
+bool RollbackLocks::may_have_rollback_writer() {
+  if (const auto now = std::chrono::steady_clock::now(); now >= trusts_look_until_) {
+    saw_announcement_ = is_held_by_another(announcement, announcement);
+    trusts_look_until_ = now + look_lasts;
+  }
+  return saw_announcement_;
+}
+
+bool RollbackLocks::try_read(JournalMode mode, bool stands_alone) {
   if (mode == JournalMode::wal) return true;
+  if (mode == JournalMode::unset && stands_alone && !may_have_rollback_writer()) return true;
   is_reading_ = true;
   const bool is_admitted = mode == JournalMode::rollback ? try_take(strict_reader, strict_writer, writer)
                                                          : try_take(reader, strict_writer, strict_writer);
@@ -93,6 +122,7 @@ bool RollbackLocks::try_read(JournalMode mode) {
 
 bool RollbackLocks::try_write(JournalMode mode) {
   if (mode == JournalMode::wal) return true;
+  announce(mode);
   is_writing_ = true;
   return mode == JournalMode::rollback ? try_take(strict_writer, reader, strict_reader)
                                        : try_take(writer, strict_reader, strict_reader);

@@ -309,5 +309,16 @@ TEST_F(Locks, AnOpenWorksWhileARollbackLockIsHeld) {
   }
 }
 
+TEST_F(Locks, ARollbackModeExcludesAQueryThatHasJustFoundNone) {
+  const SqlConnection reader = connect(0);
+  for (int round = 0; round < 50; ++round) {
+    const SqlConnection writer = connect(0);
+    writer.run("select 1 from t limit 1; pragma journal_mode = delete");
+    reader.run("select 1 from t limit 1");
+    writer.run("begin exclusive");
+    ASSERT_EQ(code_of(reader, "select 1 from t limit 1"), SQLITE_BUSY);
+  }
+}
+
 }  // namespace
 }  // namespace wharf::test
