@@ -2,7 +2,9 @@
 #include <curl/curl.h>
 #include <fmt/format.h>
 #include <linux/sockios.h>
+#include <openssl/evp.h>
 #include <openssl/sha.h>
+#include <strings.h>
 #include <sys/ioctl.h>
 
 #include <algorithm>
@@ -29,9 +31,9 @@ constexpr Nanos grace_after_interruption =
 constexpr size_t quoted_bytes_max = 200;
 
 // Each attempt is signed anew, with the time and the credentials of that moment. A new bucket is redirected until its name has spread.
-constexpr std::array passing_codes{"ExpiredToken",         "IncompleteBody",           "OperationAborted",
-                                   "RequestTimeout",       "RequestTimeTooSkewed",     "TemporaryRedirect",
-                                   "TokenRefreshRequired", "XAmzContentSHA256Mismatch"};
+constexpr std::array passing_codes{"BadDigest",         "ExpiredToken",         "IncompleteBody",
+                                   "OperationAborted",  "RequestTimeout",       "RequestTimeTooSkewed",
+                                   "TemporaryRedirect", "TokenRefreshRequired", "XAmzContentSHA256Mismatch"};
 
 // A file of credentials may be read while it is renewed a line at a time.
 constexpr std::array credentials_codes{"InvalidAccessKeyId", "InvalidToken", "SignatureDoesNotMatch"};
@@ -42,6 +44,8 @@ struct Request {
   std::string name{};
   std::string query{};  // sorted, which older versions of libcurl do not see to when they sign
   ByteSpan body{};
+
+  bool is(std::string_view wanted) const { return method == wanted; }
 };
 
 struct Reply {
@@ -49,9 +53,11 @@ struct Reply {
   std::string body;
   std::string code{};  // S3's name for an error
   std::string trouble{};
+  bool has_all_headers = false;
+  bool has_etag = false;
 
   bool may_pass() const {
-    return status == 0 || status == 408 || status == 429 || status >= 500 ||
+    return status < 300 || status == 408 || status == 429 || status >= 500 ||
            std::ranges::count(passing_codes, code) != 0;
   }
 };
@@ -72,6 +78,36 @@ std::string sha256_of(ByteSpan bytes) {
   return fmt::format("{:02x}", fmt::join(digest, ""));
 }
 
+// A bucket with Object Lock takes no upload without it. It guards against no attacker, so FIPS need not approve.
+std::string content_md5_of(ByteSpan bytes) {
+  std::array<unsigned char, 16> digest{};
+  std::array<unsigned char, 25> text{};
+  if (EVP_Q_digest(nullptr, "MD5", "-fips", bytes.data(), bytes.size(), digest.data(), nullptr) == 0)
+    return {};
+  return {text.begin(), text.begin() + EVP_EncodeBlock(text.data(), digest.data(), digest.size())};
+}
+
+bool begins_as(std::string_view text, std::string_view start) {
+  return text.size() >= start.size() && strncasecmp(text.data(), start.data(), start.size()) == 0;
+}
+
+// No object begins so, since each begins with a checksum.
+bool is_markup(std::string_view body) {
+  body.remove_prefix(std::min(body.find_first_not_of(" \t\r\n"), body.size()));
+  return std::ranges::any_of(std::array{"<?xml ", "<Error>", "<Error ", "<!doctype", "<html>", "<html "},
+                             [&](const char* start) { return begins_as(body, start); });
+}
+
+// A gateway may answer 200 to what it has not done, so the rest of the answer must be that of the work too.
+bool proves_success(const Request& request, const Reply& reply) {
+  const bool is_blank = reply.body.find_first_not_of(" \t\r\n") == std::string::npos;
+  if (request.is("PUT")) return reply.status == 200 && reply.has_etag && is_blank;
+  if (request.is("DELETE")) return (reply.status == 200 || reply.status == 204) && is_blank;
+  if (reply.status != 200) return false;
+  if (request.query.empty()) return !is_markup(reply.body);
+  return reply.body.find("<ListBucketResult") != std::string::npos;
+}
+
 // One connection, which is kept between requests.
 class Connection {
  public:
@@ -84,7 +120,6 @@ class Connection {
     curl_easy_reset(easy_.get());
     headers_.reset();
     reply_ = {};
-    has_all_headers_ = false;
     moved_at_ = began_ = platform::now();
     moved_bytes_ = 0;
     describe(request);
@@ -96,9 +131,9 @@ class Connection {
     if (result != CURLE_OK)
       return {.trouble = error_[0] != '\0' ? error_.data() : curl_easy_strerror(result)};
     // To libcurl, an answer that ends among its headers is whole and has no body. That would pass for a damaged object.
-    if (!has_all_headers_) return {.trouble = "the answer was cut short"};
+    if (!reply_.has_all_headers) return {.trouble = "the answer was cut short"};
     curl_easy_getinfo(easy_.get(), CURLINFO_RESPONSE_CODE, &reply_.status);
-    if (reply_.status / 100 != 2) read_error();
+    if (!proves_success(request, reply_)) read_error();
     return std::move(reply_);
   }
 
@@ -120,12 +155,16 @@ class Connection {
                                  : "?" + request.query;
     set(CURLOPT_URL, (settings_.endpoint + "/" + settings_.bucket + rest).c_str());
     set(CURLOPT_CUSTOMREQUEST, request.method);
-    if (!settings_.authority_file.empty()) set(CURLOPT_CAINFO, settings_.authority_file.c_str());
-    if (!settings_.authority_file.empty()) set(CURLOPT_CAPATH, static_cast<const char*>(nullptr));
+    if (!settings_.authority_file.empty()) {
+      set(CURLOPT_CAINFO, settings_.authority_file.c_str());
+      set(CURLOPT_CAPATH, static_cast<const char*>(nullptr));
+      set(CURLOPT_CA_CACHE_TIMEOUT, 0L);  // so each connection reads the file as it is then
+    }
     if (request.body.empty()) return;
     set(CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(request.body.size()));
     set(CURLOPT_POSTFIELDS, request.body.data());
     add_header("Content-Type: application/octet-stream");
+    add_header("Content-MD5: " + content_md5_of(request.body));  // libcurl leaves out an empty one
   }
 
   void sign(const Request& request, const Credentials& credentials) {
@@ -146,7 +185,7 @@ class Connection {
     set(CURLOPT_ERRORBUFFER, error_.data());
     set(CURLOPT_WRITEDATA, &reply_.body);
     set(CURLOPT_WRITEFUNCTION, &collect);
-    set(CURLOPT_HEADERDATA, &has_all_headers_);
+    set(CURLOPT_HEADERDATA, &reply_);
     set(CURLOPT_HEADERFUNCTION, &note_header);
     set(CURLOPT_NOPROGRESS, 0L);
     set(CURLOPT_XFERINFODATA, this);
@@ -161,9 +200,11 @@ class Connection {
   }
 
   // It is given trailers too.
-  static size_t note_header(char* bytes, size_t /*one*/, size_t size, void* has_all) {
+  static size_t note_header(char* bytes, size_t /*one*/, size_t size, void* of_reply) {
+    Reply& reply = *static_cast<Reply*>(of_reply);
     const std::string_view line(bytes, size);
-    if (line == "\r\n" || line.starts_with("HTTP/")) *static_cast<bool*>(has_all) = line == "\r\n";
+    if (line == "\r\n" || line.starts_with("HTTP/")) reply.has_all_headers = line == "\r\n";
+    if (begins_as(line, "ETag:")) reply.has_etag = true;
     return size;
   }
 
@@ -198,6 +239,7 @@ class Connection {
     const pugi::xml_node error = document.child("Error");
     reply_.code = error.child_value("Code");
     reply_.trouble = concat("the server answers ", reply_.status);
+    if (reply_.status / 100 == 2) reply_.trouble += ", but not as S3 does when it has done the work";
     if (!reply_.code.empty())
       reply_.trouble +=
           concat(" ", reply_.code, ": ", error.child_value("Message")).substr(0, quoted_bytes_max);
@@ -210,7 +252,6 @@ class Connection {
   std::array<char, CURL_ERROR_SIZE> error_{};
   std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers_{nullptr, curl_slist_free_all};
   Reply reply_;
-  bool has_all_headers_ = false;
   Nanos began_ = 0;
   Nanos moved_at_ = 0;
   curl_off_t moved_bytes_ = 0;
@@ -250,13 +291,16 @@ class Bucket final : public Store {
       pugi::xml_document document;
       const bool is_whole = document.load_buffer(reply.body.data(), reply.body.size());
       const pugi::xml_node page = document.child("ListBucketResult");
-      if (!is_whole || !page)
-        fail(Errc::io, place_of(folder), "the server's answer is no listing; check the endpoint");
+      const std::string_view is_truncated = page.child_value("IsTruncated");
+      const pugi::xml_node listed = page.child("Prefix");
+      if (!is_whole || (is_truncated != "true" && is_truncated != "false") ||
+          (listed && listed.child_value() != prefix && listed.child_value() != url_encoded(prefix, "-._~/")))
+        fail(Errc::io, place_of(folder), "the server's answer is no whole listing of it; check the endpoint");
       for (const pugi::xml_node object : page.children("Contents")) {
         if (const std::string key = object.child_value("Key"); key.starts_with(prefix))
           found.push_back({key.substr(settings_.prefix.size()), object.child("Size").text().as_ullong()});
       }
-      if (!page.child("IsTruncated").text().as_bool()) return found;
+      if (is_truncated == "false") return found;
       const std::string last = std::exchange(token, page.child_value("NextContinuationToken"));
       if (token.empty() || token == last)
         fail(Errc::io, place_of(folder), "the server's listing does not go on");
@@ -271,6 +315,11 @@ class Bucket final : public Store {
       Reply reply = send_once(request);
       if (reply.trouble.empty() || (reply.status == 404 && reply.code == "NoSuchKey" && request.body.empty()))
         return reply;
+      if (reply.code == "InvalidObjectState") {
+        ++failed_reads_;
+        fail(Errc::corrupt, place_of(request.name),
+             "is in cold storage, and cannot be read until it is brought back");
+      }
       const bool may_be_half_renewed =
           attempt <= attempts_with_bad_credentials && std::ranges::count(credentials_codes, reply.code) != 0;
       if (!(reply.may_pass() || may_be_half_renewed) || attempt == settings_.attempts) {

@@ -28,12 +28,13 @@ bool is_made_of(const std::string& text, std::string_view signs) {
   return !text.empty() && std::ranges::all_of(text, is_allowed);
 }
 
-// As in https://s3.eu-west-1.example.com. Servers that have no regions take the other.
+// As in https://s3.eu-west-1.example.com or s3.fr-par.example.com, but not s3.my-company.com. Servers that have no regions take the other.
 std::string region_in(const std::string& endpoint) {
   std::istringstream words(endpoint.substr(std::min(endpoint.find("://s3"), endpoint.size())));
   for (std::string word; std::getline(words, word, '.');) {
     if (word == "://s3" || word == "://s3-fips" || word == "dualstack") continue;
-    if (std::ranges::count(word, '-') >= 2 && is_made_of(word, "-")) return word;
+    const bool is_city = word.find('-') == 2 && word.size() <= 6;
+    if ((is_city || std::ranges::count(word, '-') >= 2) && is_made_of(word, "-")) return word;
     break;
   }
   return "us-east-1";
@@ -79,9 +80,12 @@ Credentials S3Settings::renew_credentials() {
     found = {};
     std::ifstream file(credentials_file_);
     for (std::string line, section; std::getline(file, line);) {
-      const size_t equals = line.find('=');
-      const std::string key = trimmed(line.substr(0, equals)), value = trimmed(line.substr(equals + 1));
-      if (key.starts_with('[')) section = trimmed(key, "[] ");
+      line = trimmed(line);
+      if (line.starts_with('[')) section = trimmed(line.substr(1, line.find(']') - 1));
+      const size_t equals = line.find_first_of("=:");
+      std::string key = trimmed(line.substr(0, equals));
+      std::ranges::transform(key, key.begin(), [](unsigned char letter) { return std::tolower(letter); });
+      const std::string value = trimmed(line.substr(equals + 1));
       if (section != profile_) continue;
       if (key == "aws_access_key_id") found.key_id = value;
       if (key == "aws_secret_access_key") found.secret = value;

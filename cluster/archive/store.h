@@ -29,7 +29,7 @@ class Store {
 
   // Durably, and in one step. If it throws, the object may still appear, at any later time.
   virtual void put(const std::string& name, ByteSpan bytes) = 0;
-  // An object that the disk cannot read comes back empty, and so counts as damaged.
+  // An object that the disk cannot read comes back empty, and so counts as damaged. One in cold storage is Errc::corrupt.
   virtual std::optional<std::string> get(const std::string& name) = 0;
   virtual void remove(
       const std::vector<std::string>& names) = 0;  // durably, in any order. They need not exist

@@ -4,6 +4,7 @@
 #include <fstream>
 #include <future>
 
+#include "archive/objects.h"
 #include "archive/s3_settings.h"
 #include "files/archive_status.h"
 #include "fixture.h"
@@ -14,9 +15,9 @@ namespace {
 using cluster::Descriptor;
 using testing::HasSubstr;
 
-std::string answer(int status, const std::string& body) {
-  return concat("HTTP/1.1 ", status, " -\r\nConnection: close\r\nContent-Length: ", body.size(), "\r\n\r\n",
-                body);
+std::string answer(int status, const std::string& body, const std::string& header = "") {
+  return concat("HTTP/1.1 ", status, " -\r\n", header, "Connection: close\r\nContent-Length: ", body.size(),
+                "\r\n\r\n", body);
 }
 
 std::string refusal(int status, const std::string& code, const std::string& more = "") {
@@ -38,13 +39,19 @@ class S3Answers : public testing::Test {
         << "[default]\naws_access_key_id=a\naws_secret_access_key=b\naws_session_token=" << token;
   }
 
-  // Gets an object from a server that gives `respond` each request. The result is the object, or else the error.
-  std::string get(const std::function<std::string(const std::string&)>& respond) const {
+  using Respond = std::function<std::string(const std::string&)>;
+
+  std::string get(const Respond& respond) const {
+    return ask(respond, [&] { return store_->get("name").value(); });
+  }
+
+  // Does the work against a server that gives `respond` each request. The result is the work's, or else the error.
+  std::string ask(const Respond& respond, const std::function<std::string()>& work) const {
     auto result = std::async(std::launch::async, [&] {
-      std::string object;
-      const std::optional<Error> error = caught([&] { object = store_->get("name").value(); }, Errc::io,
-                                                Errc::invalid_argument, Errc::read_only);
-      return error ? error->what() : object;
+      std::string outcome;
+      const std::optional<Error> error =
+          caught([&] { outcome = work(); }, Errc::io, Errc::invalid_argument, Errc::read_only, Errc::corrupt);
+      return error ? error->what() : outcome;
     });
     while (result.wait_for(std::chrono::milliseconds(1)) != std::future_status::ready) {
       if (const std::optional<Descriptor> client = cluster::accept_from(listener_)) {
@@ -58,8 +65,10 @@ class S3Answers : public testing::Test {
   static std::string request_from(const Descriptor& client) {
     std::string request;
     pollfd input{client.number(), POLLIN, 0};
-    for (char next = 0;
-         !request.ends_with("\r\n\r\n") && poll(&input, 1, -1) == 1 && read(input.fd, &next, 1) == 1;)
+    const auto is_whole = [&] {
+      return request.ends_with(request.starts_with("PUT") ? "\r\n\r\nobject" : "\r\n\r\n");
+    };
+    for (char next = 0; !is_whole() && poll(&input, 1, -1) == 1 && read(input.fd, &next, 1) == 1;)
       request += next;
     return request;
   }
@@ -78,6 +87,61 @@ TEST_F(S3Answers, ARequestThatIsRefusedOnlyForNowIsSentAgain) {
     EXPECT_EQ(get([&](const std::string&) { return ++requests == 1 ? first : answer(200, "object"); }),
               "object");
   }
+}
+
+TEST_F(S3Answers, AStatusOfSuccessAloneProvesNothing) {
+  const std::string etag = "etag: \"1\"\r\n", error = " \n<Error><Code>InternalError</Code></Error>",
+                    page = "<!DOCTYPE html><html>Back soon</html>";
+  const auto expect_second_try = [&](const std::function<void()>& work, const std::string& proof,
+                                     const std::vector<std::string>& false_answers) {
+    for (const std::string& first : false_answers) {
+      int requests = 0;
+      const auto respond = [&](const std::string&) { return ++requests == 1 ? first : proof; };
+      EXPECT_EQ(ask(respond, [&] { return work(), ""; }), "");
+      EXPECT_EQ(requests, 2) << first;
+    }
+  };
+  expect_second_try([&] { store_->put("name", std::string_view("object")); }, answer(200, "", etag),
+                    {answer(200, ""), answer(200, error, etag), answer(200, page), answer(202, "", etag)});
+  expect_second_try([&] { store_->remove({"name"}); }, answer(204, ""),
+                    {answer(200, error), answer(200, page), answer(202, "")});
+  expect_second_try([&] { store_->get("name"); }, answer(200, "object"),
+                    {answer(200, error), answer(200, page), answer(204, ""), answer(206, "obj")});
+  expect_second_try([&] { store_->list("log"); },
+                    answer(200, "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>"),
+                    {answer(200, error), answer(200, page), answer(200, "")});
+}
+
+TEST_F(S3Answers, AListingMustBeOfItsFolderAndSayThatItIsWhole) {
+  for (const std::string inside : {"", "<Prefix>base/</Prefix><IsTruncated>false</IsTruncated>"}) {
+    const auto respond = [&](const std::string&) {
+      return answer(200, "<ListBucketResult>" + inside + "</ListBucketResult>");
+    };
+    EXPECT_THAT(ask(respond, [&] { return store_->list("log"), ""; }), HasSubstr("no whole listing"));
+  }
+}
+
+TEST_F(S3Answers, AnUploadHasTheDigestThatObjectLockNeeds) {
+  const auto respond = [](const std::string& request) {
+    EXPECT_THAT(request, HasSubstr("Content-MD5: qM/eYzG9WesqyW+JEcS2Zg==\r\n"));
+    return answer(200, "", "ETag: 1\r\n");
+  };
+  EXPECT_EQ(ask(respond, [&] { return store_->put("name", std::string_view("object")), ""; }), "");
+}
+
+// So an archiver writes it again, and pruning gives up nothing on its account.
+TEST_F(S3Answers, AColdObjectCountsAsOneThatCannotBeRead) {
+  const auto respond = [](const std::string&) { return refusal(403, "InvalidObjectState"); };
+  EXPECT_THAT(get(respond), HasSubstr("cold storage"));
+  EXPECT_EQ(ask(respond, [&] { return read_head(*store_) ? "a head" : "none"; }), "none");
+  EXPECT_EQ(store_->failed_reads(), 2U);
+}
+
+TEST_F(S3Answers, CredentialsAreReadAsAmazonsToolsReadThem) {
+  std::ofstream(credentials_) << "[default] # ours\nAWS_ACCESS_KEY_ID=a\nAws_Secret_Access_Key: b=c\n"
+                                 "# aws_access_key_id=old\n[other]\naws_access_key_id=other\n";
+  const Credentials found = S3Settings({"s3://port", "http://" + port_.address()}).renew_credentials();
+  EXPECT_EQ(found.key_id + " " + found.secret, "a b=c");
 }
 
 TEST_F(S3Answers, ARequestOutlastsATokenThatExpiresAndAFileThatIsEmptyWhileItIsRenewed) {
@@ -123,6 +187,8 @@ TEST_F(S3Answers, TheRegionIsFoundInEachFormOfEndpoint) {
   for (const char* name : {"AWS_REGION", "AWS_DEFAULT_REGION"}) unsetenv(name);
   for (const std::string start : {"s3.", "s3.dualstack.", "s3-fips.", "s3-fips.dualstack."})
     EXPECT_EQ(S3Settings({"s3://port", "https://" + start + "us-west-2.example"}).region, "us-west-2");
+  EXPECT_EQ(S3Settings({"s3://port", "https://s3.fr-par.example"}).region, "fr-par");
+  EXPECT_EQ(S3Settings({"s3://port", "https://s3.my-company.example"}).region, "us-east-1");
 }
 
 TEST_F(S3Answers, TwoServersWithOneBucketsNameHaveAStatusEach) {
