@@ -218,15 +218,17 @@ void Archiver::ask_for_round(const std::stop_token& stop) {
 }
 
 Moment Archiver::take_base(const std::function<bool()>& interrupted, const std::function<void()>& run_round) {
-  RecordTime reach = await_all_commits(pager_);
+  ClockReading reach = await_all_commits(pager_);
   std::unique_lock lock(mutex_);
   const uint64_t serial = head_.serial, moves = moves_, log_bytes = footing_.log_bytes;
   const Head head = head_;
   lock.unlock();
   replica::Tap::Copy copy = replica::Tap(pager_).begin_copy();
   // A base answers for no time for which the log would not.
-  if (copy.last.is_same_commit(head.last)) copy.last.time = std::max(copy.last.time, head.last.time);
-  if (follows_another_clock(pager_)) reach = std::min(reach, head.reach.time);
+  if (copy.last.is_same_commit(head.last) && copy.last.time < head.last.time)
+    copy.last.set_clock(head.last.clock());
+  if (follows_another_clock(pager_))
+    reach = head.reach.time <= reach.time ? head.reach.clock() : ClockReading();
   ops::Meter meter(pager_.path(), options_.base_pace, interrupted);
   // A base that is ahead of the log seems to follow a gap. It is stored all the same if the log cannot be.
   const auto let_log_catch_up = [&] {
@@ -236,7 +238,8 @@ Moment Archiver::take_base(const std::function<bool()>& interrupted, const std::
     };
     for (int rounds = 0; rounds < 2 && is_behind(); ++rounds) run_round();
   };
-  const Base base = write_base(*store_, copy, serial, reach, meter, options_.log, let_log_catch_up);
+  const Base base = write_base(*store_, copy, serial, advanced(head.odometer).milliseconds, reach, meter,
+                               options_.log, let_log_catch_up);
   options_.log(concat("took a base of ", cli::size_text(static_cast<double>(base.bytes)), " at ",
                       cli::point_text(copy.last.point())));
   lock.lock();
@@ -248,7 +251,7 @@ Moment Archiver::take_base(const std::function<bool()>& interrupted, const std::
 }
 
 void Archiver::prune_old() {
-  const Pruned pruned = prune(*store_, time_surely_ago(*store_, options_.keep.value()), false);
+  const Pruned pruned = prune(*store_, options_.keep.value(), false);
   if (pruned.objects != 0)
     options_.log(
         concat("pruned ", pruned.objects, " objects of ", cli::size_text(static_cast<double>(pruned.bytes))));

@@ -12,8 +12,9 @@ constexpr size_t parts_at_once = 4;
 
 }  // namespace
 
-Base write_base(Store& store, const replica::Tap::Copy& copy, uint64_t serial, RecordTime reach,
-                ops::Meter& meter, const Log& log, const std::function<void()>& before_manifest) {
+Base write_base(Store& store, const replica::Tap::Copy& copy, uint64_t serial, uint64_t odometer,
+                const ClockReading& reach, ops::Meter& meter, const Log& log,
+                const std::function<void()>& before_manifest) {
   const replica::CopySource& source = copy.pages->source();
   const Manifest manifest{.database_id = source.database_id,
                           .first_epoch = source.first_epoch,
@@ -27,11 +28,14 @@ Base write_base(Store& store, const replica::Tap::Copy& copy, uint64_t serial, R
   Base base{{.serial = serial,
              .commit = id_of(last),
              .tag = last.tag,
-             .times = {last.time, std::max(last.time, reach)},
+             .times = {last.time, std::max(last.time, reach.time)},
              .positions = {last.position,
                            last.position == 0 ? 0 : std::max(last.position, number_of(source.position)) + 1},
              .id = platform::random_u64(),
-             .parts = manifest.parts()}};
+             .parts = manifest.parts(),
+             .odometer = odometer,
+             .low_uptime = last.uptime,
+             .high_uptime = reach.time > last.time ? reach.uptime : last.uptime}};
 
   Hold hold(store, base.name.id, {}, log);
   if (hold.may_have_lapsed())

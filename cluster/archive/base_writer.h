@@ -7,8 +7,9 @@
 
 namespace wharf::archive {
 
-// `reach` is a time before which no commit was confirmed that the copy lacks, or 0.
-Base write_base(Store& store, const replica::Tap::Copy& copy, uint64_t serial, RecordTime reach,
-                ops::Meter& meter, const Log& log, const std::function<void()>& before_manifest);
+// `reach` is a reading before which no commit was confirmed that the copy lacks, or zeros.
+Base write_base(Store& store, const replica::Tap::Copy& copy, uint64_t serial, uint64_t odometer,
+                const ClockReading& reach, ops::Meter& meter, const Log& log,
+                const std::function<void()>& before_manifest);
 
 }  // namespace wharf::archive

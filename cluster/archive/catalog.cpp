@@ -26,7 +26,9 @@ Catalog::Catalog(Store& store) : store_(store) {
     if (const std::optional<Head> head = read_head(store, name)) heads_[name] = *head;
   };
   add_head(head_name);
-  list<OwnHeadName>([&](const OwnHeadName& /*name*/, const Listed& listed) { add_head(listed.name); });
+  list<OwnHeadName>([&](const OwnHeadName& /*name*/, const Listed& listed) {
+    if (listed.name != spelled(version_guard)) add_head(listed.name);
+  });
   list<BaseName>([&](const BaseName& name, const Listed& /*listed*/) { bases_.push_back({name}); });
   list<PartName>([&](const PartName& name, const Listed& listed) { parts_[name.base].push_back(listed); });
   list<LineageName>([&](const LineageName& name, const Listed& listed) { lineages_[name.base] = listed; });
@@ -129,15 +131,17 @@ std::vector<End> Catalog::find_ends() {
     End& known = found.try_emplace(end.commit, end).first->second;
     known.serial = std::max(known.serial, end.serial);
     known.time = std::max(known.time, end.time);
+    known.odometer = std::max(known.odometer, end.odometer);
   };
   for (const LogObject& log : logs_)
-    consider({log.name.last, log.name.tag, log.name.serial, log.name.times.high, log.name.positions.high});
+    consider({log.name.last, log.name.tag, log.name.serial, log.name.times.high, log.name.positions.high,
+              log.name.odometer});
   for (const Base& base : bases_)
-    consider(
-        {base.name.commit, base.name.tag, base.name.serial, base.name.times.high, base.name.positions.high});
+    consider({base.name.commit, base.name.tag, base.name.serial, base.name.times.high,
+              base.name.positions.high, base.name.odometer});
   for (const auto& [name, head] : heads_)
     consider({id_of(head.last), head.last.tag, head.serial, std::max(head.last.time, head.reach.time),
-              head.last.position});
+              head.last.position, head.odometer.milliseconds});
   std::vector<End> ends;
   ends.reserve(found.size());
   for (const auto& [commit, end] : found) ends.push_back(end);

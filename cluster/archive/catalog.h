@@ -46,6 +46,7 @@ struct End {
   uint64_t serial = 0;
   RecordTime time = 0;  // the latest of which the archive knows in that history
   Position position = 0;
+  uint64_t odometer = 0;
 
   Point point() const { return {tag, commit.number}; }
 };

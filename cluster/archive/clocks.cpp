@@ -1,174 +1,192 @@
 #include "archive/clocks.h"
 
-#include <ctime>
-#include <fstream>
-#include <map>
-
-#include "archive/catalog.h"
-#include "base/checksum.h"
-
 namespace wharf::archive {
 namespace {
 
-constexpr int64_t step_ignored_max = 1000;
-constexpr uint64_t note_gap = 60 * 60 * 1000;
+// No clock that showed an earlier date than 2020 was right.
+constexpr int64_t right_setting_min = 1'577'836'800'000;
 
-using Readings = std::vector<ClockName>;
-
-int64_t minus(uint64_t one, uint64_t other) {
-  return static_cast<int64_t>(one - other);
+bool is_among(std::span<const int64_t> settings, int64_t setting) {
+  return std::ranges::any_of(settings, [&](int64_t each) {
+    return static_cast<uint64_t>(each) - static_cast<uint64_t>(setting) + step_min < 2 * step_min;
+  });
 }
 
-uint64_t less(uint64_t time, uint64_t span) {
-  return time - std::min(time, span);
+ClockNote note_of(const ClockReading& reading, CommitNumber last) {
+  return {reading.uptime, reading.time, last};
 }
 
-// A time namespace shifts the uptime. With no /proc, no other process's uptime is taken for this one's.
-uint64_t identify_boot() {
-  std::string text;
-  std::getline(std::ifstream("/proc/sys/kernel/random/boot_id"), text);
-  if (text.empty()) return platform::random_u64();
-  std::string offsets;
-  std::getline(std::ifstream("/proc/self/timens_offsets"), offsets, '\0');
-  return checksum(text + offsets);
+// Both stop at 0.
+RecordTime date_at(uint64_t uptime, int64_t setting) {
+  return std::max<int64_t>(static_cast<int64_t>(uptime + static_cast<uint64_t>(setting)), 0);
+}
+uint64_t uptime_at(RecordTime time, int64_t setting) {
+  return std::max<int64_t>(static_cast<int64_t>(time - static_cast<uint64_t>(setting)), 0);
 }
 
-uint64_t uptime() {
-  timespec time{};
-  clock_gettime(CLOCK_BOOTTIME, &time);
-  return time.tv_sec * 1000 + time.tv_nsec / platform::millisecond;
-}
-
-// How far the date was set forward between two readings of one boot, or 0 if hardly at all.
-int64_t step_between(const ClockName& before, const ClockName& after) {
-  const int64_t step = minus(after.time, before.time) - minus(after.uptime, before.uptime);
-  return std::abs(step) > step_ignored_max ? step : 0;
-}
-
-// Whether its host was the one that dated the commits.
-bool is_writers(const ClockName& reading) {
-  return reading.commit != 0;
-}
-
-bool agree(const ClockName& one, const ClockName& other) {
-  return step_between(one, other) == 0 && is_writers(one) == is_writers(other);
-}
-
-// Each boot's readings, in their order.
-std::map<uint64_t, Readings> by_boot(const Readings& readings) {
-  std::map<uint64_t, Readings> boots;
-  for (const ClockName& reading : readings) boots[reading.boot].push_back(reading);
-  for (auto& [boot, own] : boots) std::ranges::sort(own, {}, &ClockName::uptime);
-  return boots;
-}
-
-// Those between two others that say the same.
-std::vector<std::string> needless_among(const Readings& own) {
-  std::vector<std::string> names;
-  for (size_t kept = 0, at = 1; at + 1 < own.size(); ++at) {
-    if (agree(own[kept], own[at]) && agree(own[at], own[at + 1]) && agree(own[kept], own[at + 1])) {
-      names.push_back(spelled(own[at]));
-    } else {
-      kept = at;
-    }
-  }
-  return names;
-}
-
-// A writer's clock from one step to the next.
-struct Run {
-  Range shown;        // the times that it may have shown
-  Range commits;      // that it may have dated
-  CommitNumber last;  // at its first reading
-  RecordTime began;   // by then it was a writer's
-  Range repeated{};   // of the times shown, those that had come before
-  Range skipped{};    // by the step that ends it
-};
-
-// If no archiver saw a step, it is taken to lie no further before the next reading than its own size.
-// Otherwise a small correction would put all the time without an archiver in doubt.
-void add_runs(const Readings& own, std::vector<Run>& runs) {
-  for (size_t at = 0; at < own.size(); ++at) {
-    const ClockName before = at == 0 ? ClockName() : own[at - 1], &after = own[at];
-    if (!is_writers(after)) continue;
-    const uint64_t unseen = after.uptime - before.uptime;
-    if (!is_writers(before)) {
-      runs.push_back({{less(after.time, unseen), UINT64_MAX}, {0, UINT64_MAX}, after.commit, after.time});
-      continue;
-    }
-    const int64_t step = step_between(before, after);
-    if (step == 0) continue;
-    const RecordTime left = before.time + unseen;
-    const uint64_t slack = std::min<uint64_t>(unseen, std::abs(step));
-    Run& run = runs.back();
-    run.shown.high = left;
-    run.commits.high = after.commit;
-    if (step > 0) run.skipped = {less(left, slack), after.time};
-    const RecordTime first = less(after.time, step < 0 ? slack : 0);
-    runs.push_back({{first, UINT64_MAX},
-                    {before.commit, UINT64_MAX},
-                    after.commit,
-                    first,
-                    {first, step < 0 ? left : 0}});
-  }
+bool may_be_right(int64_t setting, RecordTime time) {
+  return setting >= right_setting_min || time < right_setting_min;
 }
 
 }  // namespace
 
-// A process that is paused between its looks at the two clocks would see a step.
-ClockName read_clock() {
+ClockReading read_own_clock() {
   static const uint64_t boot = identify_boot();
-  for (;;) {
-    const ClockName reading{.boot = boot, .uptime = uptime(), .time = record_time_now()};
-    if (uptime() - reading.uptime < step_ignored_max / 10) return reading;
-  }
+  return read_clock(boot);
 }
 
-void ClockNotes::note(const ClockName& reading, bool insists) {
-  const std::optional<ClockName> before = std::exchange(before_, reading);
-  const bool has_changed = before && !agree(*before, reading);
-  if (before && !has_changed && !insists && reading.uptime < stored_at_ + note_gap) return;
-  stored_at_ = reading.uptime;
-  if (has_changed) put_object(store_, spelled(*before), {});
-  put_object(store_, spelled(reading), {});
-  store_.remove(needless_among(by_boot(names_in<ClockName>(store_))[reading.boot]));
+// Machines that were started from one snapshot of memory share a boot's id, but not their uptimes. Hence the date.
+Odometer advanced(const Odometer& odometer, const ClockReading& now) {
+  const ClockReading& then = odometer.read_at;
+  if (then.uptime.boot != now.uptime.boot) return {odometer.milliseconds, now};
+  const auto since = [](uint64_t before, uint64_t after) { return after - std::min(before, after); };
+  return {odometer.milliseconds + std::min(since(then.uptime.milliseconds, now.uptime.milliseconds),
+                                           since(then.time, now.time) + step_min),
+          now};
 }
 
-// Readings of different boots are never compared, since a leap between them looks like time that passed.
-RecordTime time_surely_ago(Store& store, std::chrono::milliseconds age, const ClockName& now) {
-  if (age.count() == 0) return now.time;
-  Readings readings = names_in<ClockName>(store);
-  readings.push_back(now);
-  const RecordTime by_date = less(now.time, age.count());
-  int64_t leap = 0;
-  for (const auto& [boot, own] : by_boot(readings)) {
-    const ClockName& last = own.back();
-    if (last.time > now.time + clock_error_max) continue;  // its dates do not tell how old it is
-    for (size_t at = 1; at < own.size(); ++at) {
-      const ClockName& before = own[at - 1];
-      if (boot != now.boot && !is_writers(before)) continue;
-      // Were an unseen step always taken to be recent, it would count for good once no archiver runs here.
-      const uint64_t until = std::min(own[at].uptime, before.uptime + 2 * note_gap);
-      if (less(last.time, last.uptime - until) > by_date) leap = std::max(leap, step_between(before, last));
+uint64_t highest_odometer(Catalog& catalog) {
+  uint64_t highest = 0;
+  for (const LogObject& log : catalog.logs()) highest = std::max(highest, log.name.odometer);
+  for (const Base& base : catalog.bases()) highest = std::max(highest, base.name.odometer);
+  for (const auto& [name, head] : catalog.heads()) highest = std::max(highest, head.odometer.milliseconds);
+  return highest;
+}
+
+void ClockNotes::follow(const ClockReading& reading, CommitNumber last, bool is_lone) {
+  if (reading.uptime.boot == 0) return;
+  if (reading.uptime.boot != last_.uptime.boot || !is_among(settings_, reading.setting()))
+    store(note_of(reading, last), false, is_lone && reading.time < last_.time);
+  if (reading.uptime.boot != last_.uptime.boot || reading.uptime.milliseconds > last_.uptime.milliseconds)
+    last_ = note_of(reading, last);
+  last_.commit = last;
+}
+
+void ClockNotes::jump_to(const ClockReading& reading, CommitNumber last) {
+  store(note_of(reading, last), true, false);
+  last_ = note_of(reading, last);
+}
+
+void ClockNotes::resume_at(const ClockReading& reading, CommitNumber last) {
+  if (reading.uptime.boot != last_.uptime.boot) settings_.clear();
+  last_ = note_of(reading, last);
+}
+
+void ClockNotes::store(ClockNote note, bool insists, bool has_fallen) {
+  const bool is_new_boot = note.uptime.boot != last_.uptime.boot;
+  const std::vector<ClockNote> stored = names_in<ClockNote>(store_);
+  std::vector<int64_t> settings;
+  const auto put = [&](const ClockNote& each, bool is_needed) {
+    settings.clear();
+    for (const ClockNote& other : stored) {
+      if (other.uptime.boot == each.uptime.boot) settings.push_back(other.clock().setting());
     }
+    if (each.uptime.boot == 0 || (!is_needed && is_among(settings, each.clock().setting()))) return;
+    put_object(store_, spelled(each), {});
+    settings.push_back(each.clock().setting());
+  };
+  // A later note shows that this reading has been followed before.
+  note.begins_run =
+      is_new_boot && std::ranges::none_of(stored, [&](const ClockNote& other) {
+        return other.uptime.boot == note.uptime.boot && other.uptime.milliseconds >= note.uptime.milliseconds;
+      });
+  // The clock fell across a restart, so it has shown old times again since that restart.
+  if (note.begins_run != 0 && has_fallen) {
+    const uint64_t back = std::min(note.uptime.milliseconds, note.time);
+    note.uptime.milliseconds -= back;
+    note.time -= back;
   }
-  return less(by_date, leap);
+  if (is_new_boot) last_.commit = insists ? last_.commit : note.commit;
+  put(last_, is_new_boot || insists);
+  put(note, is_new_boot || insists);
+  settings_ = std::move(settings);
 }
 
-bool is_in_doubt(Store& store, RecordTime time, CommitNumber commit, RecordTime commits_time) {
-  std::vector<Run> runs;
-  for (const auto& [boot, own] : by_boot(names_in<ClockName>(store))) add_runs(own, runs);
-  const auto showed_it_later = [&](const Run& run) {
-    return run.shown.has(time) && run.began < time && run.last >= commit;
-  };
-  return std::ranges::any_of(runs, [&](const Run& run) {
-    if (run.shown.has(time) && run.repeated.has(time) && commit < run.last) return true;
-    // If that run's dates were too early, the commit may have been made after the time.
-    return run.skipped.has(time) && run.commits.has(commit) && run.shown.has(commits_time) &&
-           time - commits_time <= run.skipped.high - run.shown.high &&
-           std::ranges::none_of(runs,
-                                [&](const Run& other) { return &other != &run && showed_it_later(other); });
+RecordedClocks::RecordedClocks(Catalog& catalog) : notes_(names_in<ClockNote>(catalog.store())) {
+  for (const auto& [name, head] : catalog.heads()) notes_.push_back(note_of(head.clock(), head.last.number));
+  std::erase_if(notes_, [](const ClockNote& note) { return note.uptime.boot == 0; });
+  std::ranges::sort(notes_, {}, [](const ClockNote& note) {
+    return std::tuple(note.uptime.boot, note.uptime.milliseconds, note.begins_run == 0);
   });
+  for (const ClockNote& note : notes_) {
+    const auto [boot, uptime] = note.uptime;
+    if (std::vector<int64_t>& own = settings_[boot]; !is_among(own, note.clock().setting()))
+      own.insert(std::ranges::upper_bound(own, note.clock().setting()), note.clock().setting());
+    if (runs_.empty() || runs_.back().boot != boot || note.begins_run != 0)
+      runs_.push_back({boot, {uptime, uptime}, {note.commit, note.commit}});
+    runs_.back().uptimes.widen(uptime);
+    runs_.back().numbers.widen(note.commit);
+  }
+}
+
+std::span<const int64_t> RecordedClocks::settings_of(uint64_t boot) const {
+  const auto found = settings_.find(boot);
+  return found != settings_.end() ? found->second : std::span<const int64_t>();
+}
+
+// The runs in which that commit was never the last, but whose clock may have shown one of those times.
+std::vector<const RecordedClocks::Run*> RecordedClocks::rivals_of(CommitNumber commit, Range times) const {
+  std::vector<const Run*> rivals;
+  for (const Run& run : runs_) {
+    const auto may_have_shown = [&](int64_t setting) {
+      return date_at(run.uptimes.low, setting) < times.high && times.low < date_at(run.uptimes.high, setting);
+    };
+    if ((commit < run.numbers.low || commit > run.numbers.high) &&
+        std::ranges::any_of(settings_of(run.boot), may_have_shown))
+      rivals.push_back(&run);
+  }
+  return rivals;
+}
+
+std::optional<std::vector<Uptime>> RecordedClocks::other_meanings(RecordTime time, Span span) const {
+  // An earlier release's last commit counts from the first reading at which it was still the last.
+  for (const ClockNote& note : notes_) {
+    if (span.commit.uptime.boot == 0 && note.commit == span.commit.number && note.time < time)
+      span.commit.set_clock(note.clock());
+  }
+  const ClockReading from = span.commit.clock(), until = span.until;
+  if (from.uptime.boot == 0 || until.uptime.boot == 0) return std::nullopt;
+
+  // Any of a boot's settings may be the right one, so under each the time must lie inside both edges.
+  std::vector<Uptime> others;
+  const auto check_edge = [&](const ClockReading& edge, bool is_start) {
+    for (const int64_t setting : settings_of(edge.uptime.boot)) {
+      const uint64_t uptime = uptime_at(time, setting);
+      if (!is_among({&setting, 1}, edge.setting()) && may_be_right(setting, time) &&
+          (uptime > edge.uptime.milliseconds) != is_start)
+        others.push_back({edge.uptime.boot, uptime});
+    }
+  };
+  check_edge(from, true);
+  check_edge(until, false);
+
+  // Between two boots only the dates tell the time, so no other boot's may contradict them anywhere in the span.
+  const Range times =
+      from.uptime.boot == until.uptime.boot ? Range{time - 1, time} : Range{from.time, until.time};
+  for (const Run* rival : rivals_of(span.commit.number, times)) {
+    for (const int64_t setting : settings_of(rival->boot))
+      others.push_back({rival->boot, uptime_at(time, setting)});
+  }
+  return others;
+}
+
+RecordTime RecordedClocks::earliest_date_since(RecordTime time) const {
+  RecordTime earliest = time;
+  for (const Run& run : runs_) {
+    const std::span<const int64_t> settings = settings_of(run.boot);
+    if (date_at(run.uptimes.high, settings.back()) >= time)
+      earliest = std::min(
+          earliest, date_at(std::max(uptime_at(time, settings.back()), run.uptimes.low), settings.front()));
+  }
+  return earliest;
+}
+
+CommitNumber RecordedClocks::earliest_commit_in(const Span& span) const {
+  CommitNumber earliest = span.commit.number;
+  if (span.commit.uptime.boot == span.until.uptime.boot) return earliest;
+  for (const Run* rival : rivals_of(earliest, {span.commit.time, span.until.time}))
+    earliest = std::min(earliest, rival->numbers.low);
+  return earliest;
 }
 
 }  // namespace wharf::archive

@@ -1,5 +1,7 @@
 #include "archive/gaps.h"
 
+#include "archive/clocks.h"
+
 namespace wharf::archive {
 namespace {
 
@@ -32,19 +34,24 @@ uint64_t fill_gaps(Catalog& catalog, Pager& pager, const Head& head) {
       return log.name.parent.number > end.commit.number && is_in_log(log.name.parent);
     });
     // Where a log begins, its commit has the time of that beginning, and what fills the gap must reach so far.
-    const Moment last = next == catalog.logs().end() ? head.last
-                                                     : Moment{.number = next->name.parent.number,
-                                                              .time = next->name.times.low,
-                                                              .position = next->name.positions.low};
+    const LogIndex* after = next == catalog.logs().end() ? nullptr : catalog.index_of(*next);
+    const Moment last = after != nullptr ? after->header.parent : head.last;
+    ClockNotes notes(catalog.store());
+    notes.resume_at(first->clock(), first->number);
     for (Moment parent = *first;; parent = writer.last()) {
       writer.begin(parent);
       tap.for_each_after(parent, [&](const Moment& commit, std::span<const ForeignEntry> entries) {
-        return commit.number <= last.number && writer.try_add(commit, entries);
+        const CommitNumber before = writer.last().number;
+        if (commit.number > last.number || !writer.try_add(commit, entries)) return false;
+        notes.follow(commit.clock(), before, commit.position != 0);
+        return true;
       });
       if (writer.empty()) break;
-      const Reach reach = writer.last().number == last.number ? Reach{last.time, last.position} : Reach();
+      const Reach reach =
+          writer.last().number == last.number ? Reach{last.time, last.position, last.uptime} : Reach();
       // With a new serial, a gap that is half filled would pass for the archive's latest commit.
-      bytes += writer.put(catalog.store(), end.serial, reach, region->checkpoint.features.load());
+      bytes += writer.put(catalog.store(), end.serial, advanced(head.odometer).milliseconds, reach,
+                          region->checkpoint.features.load());
     }
   }
   return bytes;

@@ -17,40 +17,26 @@ void add(Candidates& candidates, const Moment& commit) {
   candidates.try_emplace(id_of(commit), Landmark{commit.point(), commit.time});
 }
 
-// The parent of a commit that was dated far too late seems to stay the last until then. That shows in a later commit or
-// reach whose time lies in between.
-bool is_followed_in(Catalog& catalog, CommitId commit, Range times) {
-  const auto follows = [&](const Moment& later, RecordTime time) {
-    return later.number >= commit.number && times.has(time) &&
-           catalog.is_on(catalog.path_to(id_of(later)), commit);
-  };
-  for (LogObject& log : catalog.logs()) {
-    if (log.name.last.number <= commit.number || log.name.times.low > times.high) continue;
-    const LogIndex* index = catalog.index_of(log);
-    if (index == nullptr) continue;
-    const auto later = std::ranges::find_if(index->commits, [&](const Moment& each) {
-      return each.number > commit.number && times.has(each.time);
-    });
-    if (later != index->commits.end() && follows(*later, later->time)) return true;
-  }
-  return std::ranges::any_of(
-      catalog.heads(), [&](const auto& each) { return follows(each.second.last, each.second.reach.time); });
+// Calls `visit(commit, reach)` for each commit that is in the object or is its parent, with how long that stayed the last.
+void for_each_span(const LogIndex& index, const auto& visit) {
+  const Moment* commit = &index.header.parent;
+  for (const Moment& next : index.commits)
+    visit(*std::exchange(commit, &next), Reach{next.time, next.position, next.uptime});
+  visit(*commit, index.header.reach);
 }
 
 // The commits that were the last at a time or a position. There are several if a clock was set back, or if two copies of
-// the database were in use at once.
-Candidates last_commits_at(Catalog& catalog, bool by_time, uint64_t value) {
+// the database were in use at once. It adds the `spans` in which it found them.
+Candidates last_commits_at(Catalog& catalog, bool by_time, uint64_t value, std::vector<Span>& spans) {
   const auto key_of = [&](const auto& mark) { return by_time ? mark.time : mark.position; };
   const auto covers = [&](const auto& name) { return (by_time ? name.times : name.positions).has(value); };
   Candidates found;
-  uint64_t until = 0;
-  const auto consider = [&](const Moment& commit, uint64_t next_key) {
-    if (key_of(commit) == 0 || !Range{key_of(commit), next_key}.has(value)) return;
+  const auto consider = [&](const Moment& commit, const Reach& reach) {
+    if (key_of(commit) == 0 || !Range{key_of(commit), key_of(reach)}.has(value)) return;
     add(found, commit);
-    until = std::max(until, next_key);
+    spans.push_back({commit, reach.clock()});
   };
   std::vector<uint64_t> unread_tags;
-  std::vector<Moment> far_children;
   for (LogObject& log : catalog.logs()) {
     if (!covers(log.name)) continue;
     const LogIndex* index = catalog.index_of(log);
@@ -58,18 +44,11 @@ Candidates last_commits_at(Catalog& catalog, bool by_time, uint64_t value) {
       unread_tags.push_back(log.name.tag);
       continue;
     }
-    const Moment* commit = &index->header.parent;
-    for (const Moment& next : index->commits) {
-      if (by_time && Range{commit->time, next.time}.has(value) && next.time > commit->time + clock_error_max)
-        far_children.push_back(next);
-      consider(*std::exchange(commit, &next), key_of(next));
-    }
-    consider(*commit, key_of(index->header.reach));
+    for_each_span(*index, consider);
   }
-  for (const Base& base : catalog.bases()) {
-    if (covers(base.name)) consider(base.name.moment(), value);
-  }
-  for (const auto& [name, head] : catalog.heads()) consider(head.last, key_of(head.reach));
+  for (const Base& base : catalog.bases())
+    consider(base.name.moment(), {base.name.times.high, base.name.positions.high, base.name.high_uptime});
+  for (const auto& [name, head] : catalog.heads()) consider(head.last, head.reach);
 
   // A copy that was put back seems to have stood still since it was made, while the database itself went on.
   std::erase_if(found, [&](const auto& candidate) {
@@ -85,17 +64,62 @@ Candidates last_commits_at(Catalog& catalog, bool by_time, uint64_t value) {
     return std::ranges::count(unread_tags, candidate.second.point.epoch) != std::ssize(unread_tags);
   });
   if (by_time && found.size() == 1) {
-    const auto [commit, landmark] = *found.begin();
-    for (const End& end : idle_beside(catalog, commit, value)) found[end.commit] = {end.point(), end.time};
-    if (const auto earlier =
-            earlier_commit_dated_in(catalog, commit, {landmark.time + clock_error_max, until}))
-      add(found, *earlier);
-    for (const Moment& child : far_children) {
-      if (is_followed_in(catalog, id_of(child), {landmark.time, child.time - clock_error_max}))
-        add(found, child);
-    }
+    for (const End& end : idle_beside(catalog, found.begin()->first, value))
+      found[end.commit] = {end.point(), end.time};
   }
   return found;
+}
+
+// Adds the commit that was the last at that uptime, and returns whether the archive has it.
+bool add_last_at(Catalog& catalog, Uptime moment, std::span<const int64_t> settings, Candidates& found) {
+  bool is_there = false;
+  const auto consider = [&](const Moment& commit, const Reach& reach) {
+    const bool starts_there = commit.uptime.boot == moment.boot,
+               ends_there = reach.uptime.boot == moment.boot;
+    if (reach.time != 0 && (starts_there || ends_there) &&
+        (!starts_there || commit.uptime.milliseconds < moment.milliseconds) &&
+        (!ends_there || moment.milliseconds <= reach.uptime.milliseconds)) {
+      add(found, commit);
+      is_there = true;
+    }
+  };
+  for (LogObject& log : catalog.logs()) {
+    const auto may_have_it = [&](int64_t setting) {
+      return log.name.times.has(moment.milliseconds + setting);
+    };
+    if (std::ranges::none_of(settings, may_have_it)) continue;
+    if (const LogIndex* index = catalog.index_of(log)) for_each_span(*index, consider);
+  }
+  for (const auto& [name, head] : catalog.heads()) consider(head.last, head.reach);
+  return is_there;
+}
+
+std::string points_of(const Candidates& found) {
+  std::string points;
+  for (const auto& [commit, landmark] : found)
+    points += concat(points.empty() ? "" : ", or ", cli::point_text(landmark.point), " of ",
+                     time_text(landmark.time));
+  return points;
+}
+
+// The dates give the commits that were `found`. It throws unless the uptimes bear that out for one of them.
+void check_by_uptimes(Catalog& catalog, RecordTime time, std::span<const Span> spans, Candidates found) {
+  const RecordedClocks clocks(catalog);
+  Candidates meant = found;
+  bool has_uptimes = false, has_all = true;
+  for (const Span& span : spans) {
+    const auto others = found.contains(id_of(span.commit)) ? clocks.other_meanings(time, span) : std::nullopt;
+    if (!others) continue;
+    if (others->empty()) return;
+    has_uptimes = true;
+    for (const Uptime other : *others)
+      has_all &= add_last_at(catalog, other, clocks.settings_of(other.boot), meant);
+  }
+  fail(Errc::invalid_argument, catalog.store().place(), time_text(time),
+       has_uptimes ? " is ambiguous, since a clock was set back or forward"
+                   : " is from before Wharf 0.8, which could not tell whether a clock had been set",
+       "; give a point instead: ", points_of(meant),
+       has_all ? "" : ". It could also mean a moment that the archive does not have");
 }
 
 Candidates named_commits(Catalog& catalog, const Goal& goal) {
@@ -209,22 +233,6 @@ bool may_be_a_time(std::string_view digits) {
 
 }  // namespace
 
-std::optional<Moment> earlier_commit_dated_in(Catalog& catalog, CommitId commit, Range times) {
-  std::optional<Moment> found;
-  if (times.low >= times.high) return found;
-  const auto consider = [&](const Moment& each) {
-    if (each.number < commit.number && times.has(each.time)) found = each;
-  };
-  for (const Path::Step& step : catalog.path_to(commit).steps) {
-    if (step.object->name.times.high <= times.low) continue;
-    if (const LogIndex* index = catalog.index_of(*step.object)) {
-      consider(index->header.parent);
-      std::ranges::for_each(index->commits, consider);
-    }
-  }
-  return found;
-}
-
 Goal parse_goal(const std::string& text) {
   const auto number_after = [&](std::string_view prefix) {
     return text.starts_with(prefix) ? cli::parse_whole(std::string_view(text).substr(prefix.size()), 10)
@@ -247,31 +255,22 @@ Goal parse_goal(const std::string& text) {
 
 Found find_goal(Catalog& catalog, const Goal& goal) {
   Candidates found;
+  std::vector<Span> spans;
   if (goal.kind == Kind::latest) {
     for (const End& end : catalog.settled([&] { return latest_among(catalog, catalog.ends()); }))
       found[end.commit] = {end.point(), end.time};
   } else if (goal.kind == Kind::time || goal.kind == Kind::position) {
-    found =
-        last_commits_at(catalog, goal.kind == Kind::time, goal.value + (goal.kind == Kind::position ? 1 : 0));
+    found = last_commits_at(catalog, goal.kind == Kind::time,
+                            goal.value + (goal.kind == Kind::position ? 1 : 0), spans);
   } else {
     found = named_commits(catalog, goal);
   }
   if (found.empty()) fail_unreachable(catalog, goal, std::nullopt);
+  const Candidates by_all_names = found;
   if (found.size() > 1) drop_second_names(catalog, found);
-  if (found.size() == 1) {
-    const auto [commit, landmark] = *found.begin();
-    if (goal.kind != Kind::time || !is_in_doubt(catalog.store(), goal.value, commit.number, landmark.time))
-      return {commit, landmark};
-    fail(Errc::invalid_argument, catalog.store().place(), describe(goal),
-         " is ambiguous, since a clock was set back or forward across it; give a point instead. The last "
-         "commit "
-         "that is dated before it is ",
-         cli::point_text(landmark.point), " of ", time_text(landmark.time));
-  }
-  std::string points;
-  for (const auto& [commit, landmark] : found)
-    points += concat(points.empty() ? "" : ", or ", cli::point_text(landmark.point), " of ",
-                     time_text(landmark.time));
+  if (goal.kind == Kind::time) check_by_uptimes(catalog, goal.value, spans, by_all_names);
+  if (found.size() == 1) return {found.begin()->first, found.begin()->second};
+  const std::string points = points_of(found);
   if (std::ranges::any_of(catalog.bases(), &Base::has_damaged_lineage)) {
     fail(Errc::corrupt, catalog.store().place(), "cannot tell its latest commit, since ",
          catalog.damage().back(), "; take a new base, or give a point: ", points);

@@ -21,10 +21,6 @@ struct Goal {
 
 Goal parse_goal(const std::string& text);
 
-// A commit that was dated far too early seems to stay the last until the clock is put right. That shows in an earlier
-// commit whose time lies in between.
-std::optional<Moment> earlier_commit_dated_in(Catalog& catalog, CommitId commit, Range times);
-
 // Errc::invalid_argument if the goal could be any of several commits, and as fail_unreachable if it is none.
 struct Found {
   CommitId commit;

@@ -9,7 +9,7 @@ namespace {
 using replica::Holds;
 
 // Only the head says for how long its commit stayed the last, and another history is about to replace it.
-uint64_t keep_reach(Catalog& catalog, const Head& head) {
+uint64_t keep_reach(Catalog& catalog, const Head& head, uint64_t odometer) {
   // A commit that was dated anew did not stay the last in between.
   const auto is_extended = [&](Range times) {
     return head.last.time <= times.high && times.high < head.reach.time;
@@ -17,12 +17,12 @@ uint64_t keep_reach(Catalog& catalog, const Head& head) {
   for (LogObject* log : catalog.logs_with(head.last.number)) {
     if (log->name.last == id_of(head.last) && is_extended(log->name.times) &&
         catalog.index_of(*log) != nullptr)
-      return put_with_reach(catalog.store(), log->name, head.reach);
+      return put_with_reach(catalog.store(), log->name, head.reach, odometer);
   }
   for (const Base& base : catalog.bases()) {
     if (base.name.commit == id_of(head.last) && is_extended(base.name.times) && !base.is_damaged)
       unrecorded(
-          "a restore reports that", [&] { move_to_reach(catalog.store(), base.name, head.reach); },
+          "a restore reports that", [&] { move_to_reach(catalog.store(), base.name, head.reach, odometer); },
           Errc::corrupt);
   }
   return 0;
@@ -58,8 +58,8 @@ DatabaseName admit(Store& store, const Pager& pager) {
        ", and was left untouched; give this one a place of its own");
 }
 
-RecordTime await_all_commits(const Pager& pager) {
-  const RecordTime now = record_time_now();
+ClockReading await_all_commits(const Pager& pager) {
+  const ClockReading now = read_clock(pager.log().region());
   if (caught([&] { await_latest(pager, Deadline(platform::second)); }, Errc::busy)) {
     fail(Errc::busy, pager.path(),
          "may lack its cluster's latest commits; see that its relay runs and reaches the others");
@@ -82,16 +82,23 @@ void LogStreamer::run_round(RecordTime base_time, bool insists) {
     noted_.clear();
     clock_notes_.forget();
     admitted_ = admit(store_, pager_);
+    note(spelled(version_guard));
     if (!has_name()) put_name(store_, *admitted_, pager_);
     if (has_end_) doubt_base();
   }
   if (const auto yield = find_yield_ ? find_yield_() : std::nullopt) note(spelled(*yield));
+  const ClockReading before = read_own_clock();
   const std::optional<Head> stored = read_head(store_);
+  advance_odometer(stored, before);
   Reach reach;
   round_began_ = platform::now();
-  const std::optional<Error> is_cut_off = caught([&] { reach.time = await_all_commits(pager_); }, Errc::busy);
+  const std::optional<Error> is_cut_off = caught(
+      [&] {
+        const ClockReading now = await_all_commits(pager_);
+        reach = {now.time, 0, now.uptime};
+      },
+      Errc::busy);
   tap_.refresh();
-  note_clock(insists);
   heed(stored);
   if (!has_end_) {
     if (is_cut_off) throw Error(*is_cut_off);
@@ -101,8 +108,6 @@ void LogStreamer::run_round(RecordTime base_time, bool insists) {
     awaited_ = {tap_.confirmed().commit, record_time_now()};
   const bool is_standby = follows_another_clock(pager_),
              has_all = head_.last.number >= tap_.confirmed().commit;
-  if (!is_standby && head_.reach.time > record_time_now())
-    fallen_from_ = std::max(fallen_from_, head_.reach.time);
   // While nothing is committed, a standby may know too little of the primary's clock to keep the reach up.
   if (!is_standby && has_all && reach.time > head_.reach.time + Head::idle_gap_max) leaves_until_ = 0;
   caught_up_at_ = is_standby && has_all ? reach.time : 0;
@@ -117,6 +122,7 @@ void LogStreamer::run_round(RecordTime base_time, bool insists) {
       epoch != 0 && !node_settings(pager_.log().region()).has(NodeSettings::by_quorum))
     note(spelled(ReignName{epoch, head_.last.tag}));
   head_.reach = by_writers_clock(reach, head_.last);
+  clock_notes_.follow(head_.reach.clock(), head_.last.number, head_.last.position != 0);
   if (is_standby) caught_up_at_ = reach.time;
   if (!news_.has_moved) head_.base_time = base_time;
   if (is_cut_off) throw Error(*is_cut_off);
@@ -134,11 +140,15 @@ void LogStreamer::note(const std::string& name) {
   noted_.insert(name);
 }
 
-void LogStreamer::note_clock(bool insists) {
-  ClockName reading = read_clock();
-  if (!follows_another_clock(pager_)) reading.commit = tap_.confirmed().commit;
-  unrecorded("the log matters more, and the next note shows the step too",
-             [&] { clock_notes_.note(reading, insists); });
+// It counts only the time for which it has seen the head unchanged. An archiver that was away would otherwise add the
+// time in which no archiver ran, and make what another has stored since then look old. `before` precedes the head's read.
+void LogStreamer::advance_odometer(const std::optional<Head>& stored, const ClockReading& before) {
+  if (!stored || (stored_ && pack(*stored_) == pack(*stored))) {
+    head_.odometer = advanced(head_.odometer, before);
+  } else {
+    head_.odometer = {std::max(head_.odometer.milliseconds, advanced(stored->odometer, before).milliseconds),
+                      read_own_clock()};
+  }
 }
 
 void LogStreamer::doubt_base() {
@@ -169,19 +179,23 @@ void LogStreamer::heed(const std::optional<Head>& stored) {
 }
 
 void LogStreamer::go_on_from(const Head& stored) {
-  if (!head_.last.is_same_commit(stored.last)) fallen_from_ = 0;
-  head_ = {head_.serial, head_.writer, stored.last, stored.reach, stored.base_time};
-  writers_clock_ = {id_of(stored.last), std::max(stored.last.time, stored.reach.time), platform::now()};
+  head_ = {head_.serial, head_.writer, stored.last, stored.reach, stored.base_time, head_.odometer};
+  writers_clock_ = {id_of(stored.last), stored.clock(), platform::now()};
+  clock_notes_.resume_at(stored.clock(), stored.last.number);
   news_.has_moved = true;
 }
 
 // A standby's own clock may be ahead. It knows only that the primary's has run on since the last commit arrived.
 Reach LogStreamer::by_writers_clock(Reach reach, const Moment& last) {
   if (!follows_another_clock(pager_)) return reach;
-  if (writers_clock_.commit != id_of(last)) writers_clock_ = {id_of(last), last.time, platform::now()};
+  if (writers_clock_.commit != id_of(last)) writers_clock_ = {id_of(last), last.clock(), platform::now()};
   const int64_t passed = (round_began_ - writers_clock_.seen) / platform::millisecond;
-  reach.time = std::min<RecordTime>(reach.time,
-                                    std::max<int64_t>(static_cast<int64_t>(writers_clock_.time) + passed, 0));
+  const ClockReading& then = writers_clock_.reading;
+  reach.time =
+      std::min<RecordTime>(reach.time, std::max<int64_t>(static_cast<int64_t>(then.time) + passed, 0));
+  // This host's clock may be so far behind that the other's boot had not begun.
+  if (reach.time == 0 || static_cast<int64_t>(reach.time) < then.setting()) return {0, reach.position};
+  reach.uptime = {then.uptime.boot, reach.time - then.setting()};
   return reach;
 }
 
@@ -205,6 +219,9 @@ void LogStreamer::find_end() {
   const auto base = std::ranges::find(catalog.bases(), Holds::yes,
                                       [&](const Base& each) { return tap_.holds(each.name.moment()); });
   head_.base_time = 0;
+  if (!stored_ || stored_->odometer.milliseconds == 0)
+    head_.odometer.milliseconds = std::max(head_.odometer.milliseconds, highest_odometer(catalog));
+  if (stored_) clock_notes_.resume_at(stored_->clock(), stored_->last.number);
   if (stored_ && tap_.holds(stored_->last) == Holds::yes &&
       (found == logs.end() || (*found)->name.last.number <= stored_->last.number)) {
     go_on_from(*stored_);
@@ -216,9 +233,11 @@ void LogStreamer::find_end() {
     head_.last = tap_.begin_copy().last;
     news_.has_left_gap |= !catalog.bases().empty();
   }
+  if (!stored_ || !stored_->last.is_same_commit(head_.last))
+    clock_notes_.jump_to(head_.last.clock(), head_.last.number);
   rivals_times_ = times_of_rivals(catalog, head_.last, is_own);
   if (stored_ && (!stored_->last.is_same_commit(head_.last) || !rivals_times_.empty()))
-    news_.bytes += keep_reach(catalog, *stored_);
+    news_.bytes += keep_reach(catalog, *stored_, head_.odometer.milliseconds);
   has_end_ = news_.has_moved = true;
   leaves_until_ = 0;
 }
@@ -233,41 +252,35 @@ bool LogStreamer::was_set_aside(const Moment& commit, RecordTime until) const {
 void LogStreamer::write_commits(Reach reach) {
   for (;;) {
     writer_.begin(head_.last);
-    RecordTime back_at = 0;  // if the object's last commit answers only from then on
+    std::optional<ClockReading> back_at;  // if the object's last commit answers only from then on
     tap_.for_each_after(head_.last, [&](const Moment& commit, std::span<const ForeignEntry> entries) {
-      if (back_at != 0) return false;
+      if (back_at) return false;
       if (writer_.empty() && was_set_aside(head_.last, commit.time)) {
-        head_.last.time = commit.time;
+        head_.last.set_clock(commit.clock());
         writer_.begin(head_.last);
       }
-      if (writer_.empty() && Range{commit.time, commit.time + clock_error_max}.has(fallen_from_)) {
-        Moment late = commit;  // so that the times which came twice have both readings
-        back_at = std::exchange(late.time, fallen_from_);
-        return writer_.try_add(late, entries);
-      }
-      // A clock that fell further may have jumped ahead, and never shown the times between. So the parent answers for none.
-      if (writer_.empty() && Range{commit.time, fallen_from_}.has(head_.last.time)) {
-        head_.last.time = fallen_from_;
-        writer_.begin(head_.last);
-      }
-      if (!writer_.empty() && was_set_aside(writer_.last(), commit.time)) back_at = commit.time;
-      return back_at == 0 && writer_.try_add(commit, entries);
+      if (!writer_.empty() && was_set_aside(writer_.last(), commit.time)) back_at = commit.clock();
+      const CommitNumber parent = writer_.last().number;
+      if (back_at || !writer_.try_add(commit, entries)) return false;
+      clock_notes_.follow(commit.clock(), parent, commit.position != 0);
+      return true;
     });
     if (writer_.empty()) break;
     const bool is_last = writer_.last().number == tap_.confirmed().commit;
     Reach its_reach = is_last ? by_writers_clock(reach, writer_.last()) : Reach();
-    if (was_set_aside(writer_.last(), UINT64_MAX)) its_reach.time = 0;
-    news_.bytes +=
-        writer_.put(store_, ++head_.serial, its_reach, pager_.log().region()->checkpoint.features.load());
+    if (was_set_aside(writer_.last(), UINT64_MAX)) its_reach = {0, its_reach.position};
+    clock_notes_.follow(its_reach.clock(), writer_.last().number, writer_.last().position != 0);
+    news_.bytes += writer_.put(store_, ++head_.serial, advanced(head_.odometer).milliseconds, its_reach,
+                               pager_.log().region()->checkpoint.features.load());
     head_.last = writer_.last();
-    if (back_at != 0) head_.last.time = back_at;
-    fallen_from_ = 0;
+    if (back_at) head_.last.set_clock(*back_at);
     head_.reach = {};
   }
-  if (was_set_aside(head_.last, UINT64_MAX))
-    head_.last.time =
-        std::max(head_.last.time,
-                 by_writers_clock({reach.time != 0 ? reach.time : record_time_now()}, head_.last).time);
+  if (was_set_aside(head_.last, UINT64_MAX)) {
+    const ClockReading now = reach.time != 0 ? reach.clock() : read_clock(pager_.log().region());
+    const Reach back = by_writers_clock({now.time, 0, now.uptime}, head_.last);
+    if (back.time > head_.last.time) head_.last.set_clock(back.clock());
+  }
   rivals_times_.clear();
 }
 

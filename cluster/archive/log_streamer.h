@@ -14,8 +14,8 @@ namespace wharf::archive {
 // Errc::invalid_argument if the archive is another database's. One that was restored from that database is welcome.
 DatabaseName admit(Store& store, const Pager& pager);
 
-// A time before which no commit was confirmed, on any host, that this one lacks. Errc::busy if its cluster does not answer.
-RecordTime await_all_commits(const Pager& pager);
+// A reading before which no commit was confirmed, on any host, that this one lacks. Errc::busy if its cluster does not answer.
+ClockReading await_all_commits(const Pager& pager);
 
 // Whether commits get their times from another host's clock.
 bool follows_another_clock(const Pager& pager);
@@ -31,7 +31,7 @@ class LogStreamer {
         store_(store),
         interval_(interval),
         find_yield_(std::move(find_yield)),
-        head_{.writer = platform::random_u64()} {}
+        head_{.writer = platform::random_u64(), .odometer = {1}} {}
 
   struct News {
     bool has_moved = false;  // it goes on from a commit that it did not write itself, which may have no base
@@ -50,7 +50,7 @@ class LogStreamer {
 
  private:
   void note(const std::string& name);
-  void note_clock(bool insists);
+  void advance_odometer(const std::optional<Head>& stored, const ClockReading& before);
   void doubt_base();
   void heed(const std::optional<Head>& stored);
   void go_on_from(const Head& stored);
@@ -82,11 +82,10 @@ class LogStreamer {
   std::vector<RecordTime> rivals_times_;  // until it has caught up
   platform::Nanos round_began_ = 0;
   RecordTime caught_up_at_ = 0;
-  RecordTime fallen_from_ = 0;  // the last commit's reach before the clock was set back
-  // The clock that dated that commit had reached `time` when this host's steady clock showed `seen`.
-  struct ClockReading {
+  // The clock that dated that commit had reached `reading` when this host's steady clock showed `seen`.
+  struct WritersClock {
     CommitId commit;
-    RecordTime time = 0;
+    ClockReading reading;
     platform::Nanos seen = 0;
   } writers_clock_;
   News news_;

@@ -5,6 +5,16 @@
 #include <charconv>
 
 namespace wharf::archive {
+namespace {
+
+template <class Name>
+std::string joined_by_version(const Name& name) {
+  const auto words = std::bit_cast<NameWords<Name>>(name);
+  return join_words(std::span(words).first(name.odometer != 0 ? words.size()
+                                                              : offsetof(Name, odometer) / sizeof(uint64_t)));
+}
+
+}  // namespace
 
 // The first is padded, so that names sort by it.
 std::string join_words(std::span<const uint64_t> words) {
@@ -20,7 +30,11 @@ void split_words(std::string_view text, std::span<uint64_t> words) {
 }
 
 std::string spelled(const LogName& name) {
-  return fmt::format("{}/{:013x}/{}", LogName::folder, name.serial >> 12, joined(name));
+  return fmt::format("{}/{:013x}/{}", LogName::folder, name.serial >> 12, joined_by_version(name));
+}
+
+std::string spelled(const BaseName& name) {
+  return fmt::format("{}/{}", BaseName::folder, joined_by_version(name));
 }
 
 std::string spelled(const PartName& name) {

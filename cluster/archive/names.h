@@ -46,6 +46,7 @@ struct LogName {
   uint64_t tag = 0;
   Range times;
   Range positions;
+  uint64_t odometer = 0;  // version 1 has none, and its names end before it
 
   static constexpr const char* folder = "log";
 };
@@ -59,9 +60,12 @@ struct BaseName {
   Range positions;
   uint64_t id = 0;
   uint64_t parts = 0;
+  uint64_t odometer = 0;  // as in a LogName
+  Uptime low_uptime{};    // at the two times
+  Uptime high_uptime{};
 
   static constexpr const char* folder = "base";
-  Moment moment() const { return {commit.number, commit.digest, tag, times.low, positions.low}; }
+  Moment moment() const { return {commit.number, commit.digest, tag, times.low, positions.low, low_uptime}; }
 };
 
 struct PartName {
@@ -89,6 +93,7 @@ struct HoldName {
 
   static constexpr const char* folder = "hold";
   static constexpr RecordTime lifetime = 10 * 60 * 1000;
+  static constexpr uint64_t all_bases = 0;  // then nothing at all is pruned
 };
 
 // One archiver's own copy of the head, which it keeps once another history's archiver has replaced the shared one.
@@ -98,6 +103,10 @@ struct OwnHeadName {
 
   static constexpr const char* folder = "head";
 };
+
+// It has no body. An earlier release reads it as a head, and refuses the archive for its version. Its pruning would
+// otherwise take the parts of every newer base for abandoned.
+inline constexpr OwnHeadName version_guard{};
 
 // A database that archives here.
 struct DatabaseName {
@@ -123,14 +132,15 @@ struct YieldName {
   static constexpr const char* folder = "yield";
 };
 
-// One look at a host's clocks, in milliseconds.
-struct ClockName {
-  uint64_t boot = 0;
-  uint64_t uptime = 0;
+// A reading of the clocks that dated the commits (clocks.h).
+struct ClockNote {
+  Uptime uptime;
   RecordTime time = 0;
-  CommitNumber commit = 0;  // the last, or 0 if another host dates the commits
+  CommitNumber commit = 0;  // the last before it
+  uint64_t begins_run = 0;  // 1 if the reading before it was another boot's
 
-  static constexpr const char* folder = "clock";
+  static constexpr const char* folder = "boot";
+  ClockReading clock() const { return {time, uptime}; }
 };
 
 // A file that is being written, in any folder. Its text has no folder.
@@ -157,6 +167,7 @@ std::string spelled(const Name& name) {
   return Name::folder + ("/" + joined(name));
 }
 std::string spelled(const LogName& name);
+std::string spelled(const BaseName& name);
 std::string spelled(const PartName& name);
 std::string spelled(const PartialName& name);
 

@@ -10,7 +10,7 @@ namespace wharf::archive {
 namespace {
 
 constexpr std::array<char, 8> object_magic = {'W', 'h', 'a', 'r', 'f', 'A', 'r', 'c'};
-constexpr uint32_t object_version = 1;
+constexpr uint32_t object_version = 2;
 constexpr int compression_level = 1;
 constexpr size_t body_bytes_max = 32 << 20;
 constexpr size_t log_bytes_wanted = 8 << 20;
@@ -28,6 +28,12 @@ struct CommitHeader {
   RecordTime time;
   Position position;
   uint64_t change_bytes;
+  Uptime uptime;
+};
+
+struct Object {
+  uint32_t version;
+  std::string body;
 };
 
 [[noreturn]] void fail_damaged(const Store& store, const std::string& name, const char* how) {
@@ -38,11 +44,83 @@ struct CommitHeader {
   fail(Errc::incompatible, store.place_of(name), "was written by a later release of Wharf; upgrade this one");
 }
 
+Object get_with_version(Store& store, const std::string& name) {
+  std::optional<std::string> object = store.get(name);
+  const auto is_whole = [&] {
+    return object->size() >= sizeof(ObjectHeader) && is_sealed(*object, checksum(name));
+  };
+  if (object && !is_whole())
+    object = store.get(name);  // an answer with no stated length may have been cut short
+  if (!object) fail(Errc::corrupt, store.place_of(name), "is missing");
+  if (object->empty()) fail_damaged(store, name, "it is empty, or its disk cannot read it");
+  if (!is_whole()) fail_damaged(store, name, "it fails its checksum");
+  const auto header = load<ObjectHeader>(object->data());
+  if (header.magic != object_magic) fail_damaged(store, name, "it is no object of an archive");
+  if (header.version == 0 || header.version > object_version) fail_too_new(store, name);
+  if (header.body_bytes > body_bytes_max) fail_damaged(store, name, "it is too large");
+  std::string body(header.body_bytes, '\0');
+  const ByteSpan packed = ByteSpan(*object).subspan(sizeof header);
+  if (ZSTD_decompress(body.data(), body.size(), packed.data(), packed.size()) != body.size())
+    fail_damaged(store, name, "it cannot be decompressed");
+  return {header.version, std::move(body)};
+}
+
 template <class Body>
-Body get_whole(Store& store, const std::string& name) {
-  const std::string body = get_object(store, name);
+Body whole(const Store& store, const std::string& name, const std::string& body) {
   if (body.size() != sizeof(Body)) fail_damaged(store, name, "it has the wrong size");
   return load<Body>(body.data());
+}
+
+template <class Body>
+Body get_whole(Store& store, const std::string& name) {
+  return whole<Body>(store, name, get_object(store, name));
+}
+
+// Version 1 lacks the uptime that ends each moment, reach and commit's header, and the head's odometer. This puts zeros there.
+class Upgrade {
+ public:
+  explicit Upgrade(std::string_view old) : rest_(old) {}
+
+  void copy(size_t bytes) {
+    body_ += rest_.substr(0, bytes);
+    rest_.remove_prefix(std::min(bytes, rest_.size()));
+  }
+  template <class Fields, class Added = Uptime>
+  Fields extend() {
+    const size_t start = body_.size();
+    copy(sizeof(Fields) - sizeof(Added));
+    body_.resize(start + sizeof(Fields));
+    return load<Fields>(&body_[start]);
+  }
+  bool has_more() const { return !rest_.empty(); }
+  std::string finish() { return std::move(body_.append(rest_)); }
+
+ private:
+  std::string_view rest_;
+  std::string body_;
+};
+
+Head get_head(Store& store, const std::string& name) {
+  const auto [version, body] = get_with_version(store, name);
+  if (version != 1) return whole<Head>(store, name, body);
+  Upgrade upgrade(body);
+  upgrade.copy(offsetof(Head, last));
+  upgrade.extend<Moment>();
+  upgrade.extend<Reach>();
+  upgrade.copy(sizeof(Head::base_time));
+  upgrade.extend<Odometer, Odometer>();
+  return whole<Head>(store, name, upgrade.finish());
+}
+
+std::string get_log(Store& store, const LogName& name) {
+  auto [version, body] = get_with_version(store, spelled(name));
+  if (version != 1) return std::move(body);
+  Upgrade upgrade(body);
+  upgrade.extend<Moment>();
+  upgrade.extend<Reach>();
+  upgrade.copy(sizeof(LogHeader) - offsetof(LogHeader, root_features));
+  while (upgrade.has_more()) upgrade.copy(upgrade.extend<CommitHeader>().change_bytes);
+  return upgrade.finish();
 }
 
 bool are_sound(ByteSpan changes, size_t body_bytes) {
@@ -72,8 +150,9 @@ void extend(LogName& name, const Moment& commit) {
   name.positions.widen(commit.position);
 }
 
-std::string finished(LogName name, uint64_t serial, Reach reach) {
+std::string finished(LogName name, uint64_t serial, uint64_t odometer, Reach reach) {
   name.serial = serial;
+  name.odometer = odometer;
   name.times.high = std::max(name.times.high, reach.time);
   name.positions.high = std::max(name.positions.high, reach.position);
   return spelled(name);
@@ -96,31 +175,14 @@ uint64_t put_object(Store& store, const std::string& name, ByteSpan body) {
 }
 
 std::string get_object(Store& store, const std::string& name) {
-  std::optional<std::string> object = store.get(name);
-  const auto is_whole = [&] {
-    return object->size() >= sizeof(ObjectHeader) && is_sealed(*object, checksum(name));
-  };
-  if (object && !is_whole())
-    object = store.get(name);  // an answer with no stated length may have been cut short
-  if (!object) fail(Errc::corrupt, store.place_of(name), "is missing");
-  if (object->empty()) fail_damaged(store, name, "it is empty, or its disk cannot read it");
-  if (!is_whole()) fail_damaged(store, name, "it fails its checksum");
-  const auto header = load<ObjectHeader>(object->data());
-  if (header.magic != object_magic) fail_damaged(store, name, "it is no object of an archive");
-  if (header.version != object_version) fail_too_new(store, name);
-  if (header.body_bytes > body_bytes_max) fail_damaged(store, name, "it is too large");
-  std::string body(header.body_bytes, '\0');
-  const ByteSpan packed = ByteSpan(*object).subspan(sizeof header);
-  if (ZSTD_decompress(body.data(), body.size(), packed.data(), packed.size()) != body.size())
-    fail_damaged(store, name, "it cannot be decompressed");
-  return body;
+  return get_with_version(store, name).body;
 }
 
 std::optional<Head> read_head(Store& store, const std::string& name) {
   std::optional<Head> head;
   unrecorded(
       "a head only sums up what the objects say, and verify reports it",
-      [&] { head = get_whole<Head>(store, name); }, Errc::corrupt);
+      [&] { head = get_head(store, name); }, Errc::corrupt);
   return head;
 }
 
@@ -187,7 +249,7 @@ const Moment* LogIndex::find(CommitNumber number) const {
   return found != nullptr && found->number == number ? found : nullptr;
 }
 
-LogReader::LogReader(Store& store, const LogName& name) : body_(get_object(store, spelled(name))) {
+LogReader::LogReader(Store& store, const LogName& name) : body_(get_log(store, name)) {
   const auto require = [&](bool is_sound) {
     if (!is_sound)
       fail_damaged(store, spelled(name), "its commits are malformed, or are not those of its name");
@@ -205,24 +267,27 @@ LogReader::LogReader(Store& store, const LogName& name) : body_(get_object(store
     require(commit.number > std::exchange(number, commit.number) && commit.change_bytes <= body_.size() - at);
     changes_.push_back({at, commit.change_bytes});
     require(are_sound(changes_of(changes_.size() - 1), header.page_bytes - sizeof(PageHeader)));
-    index_.commits.push_back({commit.number, commit.digest, name.tag, commit.time, commit.position});
+    index_.commits.push_back(
+        {commit.number, commit.digest, name.tag, commit.time, commit.position, commit.uptime});
     extend(found, index_.commits.back());
   }
-  require(finished(found, name.serial, header.reach) == spelled(name));
+  require(finished(found, name.serial, name.odometer, header.reach) == spelled(name));
 }
 
-uint64_t put_with_reach(Store& store, const LogName& name, Reach reach) {
-  std::string body = get_object(store, spelled(name));
+uint64_t put_with_reach(Store& store, const LogName& name, Reach reach, uint64_t odometer) {
+  std::string body = get_log(store, name);
   if (body.size() < sizeof(LogHeader)) fail_damaged(store, spelled(name), "it has the wrong size");
   auto header = load<LogHeader>(body.data());
-  header.reach = {std::max(header.reach.time, reach.time), std::max(header.reach.position, reach.position)};
+  header.reach = {reach.time, std::max(header.reach.position, reach.position), reach.uptime};
   wharf::store(body.data(), header);
-  return put_object(store, finished(name, name.serial, header.reach), body);
+  return put_object(store, finished(name, name.serial, odometer, header.reach), body);
 }
 
-void move_to_reach(Store& store, const BaseName& name, Reach reach) {
+void move_to_reach(Store& store, const BaseName& name, Reach reach, uint64_t odometer) {
   BaseName longer = name;
   longer.times.high = reach.time;
+  longer.high_uptime = reach.uptime;
+  longer.odometer = odometer;
   longer.positions.high = std::max(name.positions.high, reach.position);
   put_object(store, spelled(longer), get_object(store, spelled(name)));
   store.remove({spelled(name)});
@@ -245,14 +310,15 @@ bool LogWriter::try_add(const Moment& commit, std::span<const ForeignEntry> entr
     body_.append(entry.delta);
   }
   store(body_.data() + start, CommitHeader{commit.number, commit.digest, commit.time, commit.position,
-                                           body_.size() - start - sizeof(CommitHeader)});
+                                           body_.size() - start - sizeof(CommitHeader), commit.uptime});
   extend(name_, last_ = commit);
   return true;
 }
 
-uint64_t LogWriter::put(Store& store, uint64_t serial, Reach reach, uint64_t root_features) {
+uint64_t LogWriter::put(Store& store, uint64_t serial, uint64_t odometer, Reach reach,
+                        uint64_t root_features) {
   wharf::store(body_.data(), LogHeader{parent_, reach, root_features, page_bytes_});
-  return put_object(store, finished(name_, serial, reach), body_.span());
+  return put_object(store, finished(name_, serial, odometer, reach), body_.span());
 }
 
 }  // namespace wharf::archive

@@ -13,13 +13,19 @@ namespace wharf::archive {
 uint64_t put_object(Store& store, const std::string& name, ByteSpan body);
 std::string get_object(Store& store, const std::string& name);
 
-// A clock that is further than this from another, or from its own earlier reading, has the wrong date.
-inline constexpr RecordTime clock_error_max = 24 * 60 * 60 * 1000;
-
 // A commit was still the last that had been confirmed just before this time and this position. Either is 0 if unknown.
 struct Reach {
   RecordTime time = 0;
   Position position = 0;
+  Uptime uptime{};  // at that time
+
+  ClockReading clock() const { return {time, uptime}; }
+};
+
+// How long archivers have seen the archive grow older. It may fall behind the true time, but no clock makes it leap.
+struct Odometer {
+  uint64_t milliseconds = 0;
+  ClockReading read_at{};  // by its archiver's host
 };
 
 // Where the archive ends. Heads are the only objects that change, and a late write may put an older one back.
@@ -29,6 +35,9 @@ struct Head {
   Moment last;
   Reach reach;
   RecordTime base_time = 0;  // when the newest base under `last` was taken, or 0 if its writer knows of none
+  Odometer odometer{};
+
+  ClockReading clock() const { return reach.time != 0 ? reach.clock() : last.clock(); }  // the latest
 
   static constexpr RecordTime idle_gap_max =
       5000;  // between two writes, unless the archiver's rounds are longer
@@ -125,7 +134,7 @@ class LogWriter {
   bool empty() const { return last_.number == parent_.number; }
   const Moment& last() const { return last_; }
   // Returns the object's size.
-  uint64_t put(Store& store, uint64_t serial, Reach reach, uint64_t root_features);
+  uint64_t put(Store& store, uint64_t serial, uint64_t odometer, Reach reach, uint64_t root_features);
 
  private:
   uint32_t page_bytes_;
@@ -137,8 +146,8 @@ class LogWriter {
 };
 
 // Writes a copy of a log object that reaches further. Returns its size.
-uint64_t put_with_reach(Store& store, const LogName& name, Reach reach);
+uint64_t put_with_reach(Store& store, const LogName& name, Reach reach, uint64_t odometer);
 // Gives a manifest a name that reaches further.
-void move_to_reach(Store& store, const BaseName& name, Reach reach);
+void move_to_reach(Store& store, const BaseName& name, Reach reach, uint64_t odometer);
 
 }  // namespace wharf::archive

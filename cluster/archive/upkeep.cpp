@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "archive/goal.h"
+#include "archive/clocks.h"
 #include "archive/histories.h"
 #include "archive/periods.h"
 #include "archive/pipeline.h"
@@ -56,13 +56,28 @@ class Checker {
 class Pruner {
  public:
   Pruner(Store& store, RecordTime since, bool is_dry_run)
-      : store_(store), since_(since), is_dry_run_(is_dry_run) {}
+      : store_(store),
+        is_dry_run_(is_dry_run),
+        clocks_(catalog_),
+        since_(clocks_->earliest_date_since(since)) {}
+
+  // An object that is ahead of the head only counts as young.
+  Pruner(Store& store, std::chrono::milliseconds keep, bool is_dry_run)
+      : store_(store), is_dry_run_(is_dry_run) {
+    const auto head = catalog_.heads().find(head_name);
+    const uint64_t now = head != catalog_.heads().end() ? advanced(head->second.odometer).milliseconds
+                                                        : highest_odometer(catalog_);
+    if (keep.count() != 0) odometer_min_ = now - std::min<uint64_t>(now, keep.count());
+  }
 
   Pruned run() {
     const std::vector<const Base*> unneeded = catalog_.settled([&] { return choose(); });
     if (store_.failed_reads() != failed_reads_)
       fail(Errc::io, store_.place(),
            "has an object that its disk cannot read, so nothing was pruned; verify it");
+    is_all_held_ = std::ranges::any_of(names_in<HoldName>(store_), [&](const HoldName& hold) {
+      return hold.base == HoldName::all_bases && !has_lapsed(hold.time);
+    });
     for (const Base* base : unneeded) remove({spelled(base->name)});
     for (const auto& [name, head] : catalog_.heads()) {
       if (name != head_name && !kept_ends_.contains(id_of(head.last)) && !is_recent(head)) remove({name});
@@ -77,7 +92,7 @@ class Pruner {
       });
     }
     for (const auto& files : {catalog_.partial_files(), store_.list(HoldName::folder),
-                              store_.list(ClockName::folder), store_.list(ReignName::folder),
+                              store_.list(ClockNote::folder), store_.list(ReignName::folder),
                               store_.list(YieldName::folder), store_.list(DatabaseName::folder)}) {
       for (const Listed& file : files) {
         const auto name = parse<PartialName>(file.name);
@@ -94,23 +109,11 @@ class Pruner {
 
  private:
   bool has_lapsed(RecordTime time) const { return time + HoldName::lifetime < now_; }
-  // If a time is far ahead, either its clock or this one is wrong. Then only an object that was written later shows its age.
-  bool is_recent(RecordTime time, uint64_t serial) const {
-    return time >= since_ && (time <= now_ + clock_error_max || serial >= last_old_serial_);
+  bool is_recent(RecordTime time, uint64_t odometer) const {
+    return time >= since_ || odometer >= odometer_min_;
   }
-  bool is_recent(const auto& name) const { return is_recent(name.times.high, name.serial); }
-  bool is_recent(const Head& head) const { return is_recent(head.reach.time, head.serial); }
-
-  uint64_t find_last_old_serial() {
-    if (since_ > now_) return 0;  // this clock is behind the caller's
-    uint64_t serial = 0;
-    const auto consider = [&](const auto& object) {
-      if (object.name.times.high < since_) serial = std::max(serial, object.name.serial);
-    };
-    std::ranges::for_each(catalog_.logs(), consider);
-    std::ranges::for_each(catalog_.bases(), consider);
-    return serial;
-  }
+  bool is_recent(const auto& name) const { return is_recent(name.times.high, name.odometer); }
+  bool is_recent(const Head& head) const { return is_recent(head.reach.time, head.odometer.milliseconds); }
 
   // Returns the bases that nothing needs.
   std::vector<const Base*> choose() {
@@ -123,7 +126,7 @@ class Pruner {
     for (const End& end : ends) {
       const Path path = catalog_.path_to(end.commit);
       if (!path.bases.empty()) restorable.push_back(end);
-      if (is_recent(end.time, end.serial) || reaches_into_period(path)) kept_ends_.insert(end.commit);
+      if (is_recent(end.time, end.odometer) || reaches_into_period(path)) kept_ends_.insert(end.commit);
     }
     // Until the latest commit has a base, the latest that can be restored stays too.
     for (const std::vector<End>& some : {ends, restorable}) {
@@ -151,19 +154,10 @@ class Pruner {
            std::ranges::any_of(path.bases, [&](const Base* base) { return is_recent(base->name); });
   }
 
-  // Without the commits that show this, it would answer for their times. A small error does not count, since
-  // an idle database's bases all have its last commit's date, and what it erased would never go.
-  bool is_dated_too_early(const Moment& commit) {
-    return commit.time != 0 &&
-           earlier_commit_dated_in(catalog_, id_of(commit), {commit.time + clock_error_max, since_})
-               .has_value();
-  }
-
   void keep_way_to(CommitId last) {
     const Path path = catalog_.path_to(last);
-    auto later = std::ranges::upper_bound(path.bases, last_commit_before_period(path), {},
-                                          [](const Base* each) { return each->name.commit.number; });
-    while (later != path.bases.begin() && is_dated_too_early(later[-1]->name.moment())) --later;
+    const auto later = std::ranges::upper_bound(path.bases, last_commit_before_period(path), {},
+                                                [](const Base* each) { return each->name.commit.number; });
     // With no sound base before the period all stays, since one may be under way, or may only have been misread.
     const bool has_footing = later != path.bases.begin();
     const CommitNumber first = has_footing ? footings_.emplace_back(later[-1])->name.commit.number : 0;
@@ -186,14 +180,14 @@ class Pruner {
     const auto step =
         std::ranges::find_if(path.steps, [&](const auto& each) { return is_recent(each.object->name); });
     if (step == path.steps.end()) return path.last.number;
-    CommitNumber number = step->numbers.low;
-    if (const LogIndex* index = catalog_.index_of(*step->object);
-        index != nullptr && index->header.parent.time < since_) {
-      for (auto commit = index->commits.begin(); commit != index->commits.end() && commit->time < since_;
-           ++commit)
-        number = commit->number;
+    const LogIndex* index = clocks_ ? catalog_.index_of(*step->object) : nullptr;
+    if (index == nullptr || index->header.parent.time >= since_) return step->numbers.low;
+    Span span{index->header.parent, index->header.reach.clock()};
+    for (const Moment& commit : index->commits) {
+      if (commit.time >= since_) return clocks_->earliest_commit_in({span.commit, commit.clock()});
+      span.commit = commit;
     }
-    return number;
+    return clocks_->earliest_commit_in(span);
   }
 
   // The older bases are given up for this one, so it is read first.
@@ -239,6 +233,7 @@ class Pruner {
   }
 
   void remove(const Listed& object) {
+    if (is_all_held_) return void(++pruned_.held_objects);
     doomed_.push_back(object.name);
     ++pruned_.objects;
     pruned_.bytes += object.bytes;
@@ -250,12 +245,15 @@ class Pruner {
   }
 
   Store& store_;
-  const RecordTime since_;
   const bool is_dry_run_;
   const RecordTime now_ = record_time_now();
   const uint64_t failed_reads_ = store_.failed_reads();
   Catalog catalog_{store_};
-  const uint64_t last_old_serial_ = find_last_old_serial();
+  // The period is given by a date or by the odometer.
+  const std::optional<RecordedClocks> clocks_;
+  const RecordTime since_ = UINT64_MAX;
+  uint64_t odometer_min_ = UINT64_MAX;
+  bool is_all_held_ = false;
   std::set<CommitId> kept_ends_;
   std::vector<Base*> footings_;  // of each history that stays, the last base before the period
   std::set<uint64_t> kept_bases_;
@@ -311,10 +309,15 @@ bool looks_whole(Catalog& catalog) {
 
 // A pruning removes objects one by one, so a fault counts only if it is seen again, and all that was listed is still there.
 Catalog settle(Catalog first, const OnProgress& on_progress) {
+  constexpr int listings_max = 16;
   std::optional<Catalog> catalog(std::move(first));
-  for (bool is_first = true; !looks_whole(*catalog); is_first = false) {
+  for (int listings = 0; !looks_whole(*catalog); ++listings) {
+    if (listings == listings_max)
+      fail(Errc::busy, catalog->store().place(),
+           "seems to have a fault, but is being pruned all the time; stop that, or let this user write under "
+           "hold/");
     Catalog next(catalog->store());
-    if (!is_first && std::ranges::includes(all_in(next), all_in(*catalog))) break;
+    if (listings != 0 && std::ranges::includes(all_in(next), all_in(*catalog))) break;
     const Names suspects = names_of(*catalog, [](const auto& object) { return object.is_damaged; });
     read_objects(catalog.emplace(std::move(next)), suspects, on_progress);
   }
@@ -338,22 +341,32 @@ Catalog survey(Store& store) {
   return settle(Catalog(store), {});
 }
 
-Catalog verify(Store& store, const OnProgress& on_progress) {
+Catalog verify(Store& store, const OnProgress& on_progress, const Log& log) {
+  Hold hold(store, HoldName::all_bases, {0, UINT64_MAX}, log);
+  const OnProgress renewing = [&](const Progress& progress) {
+    hold.renew_if_due();
+    if (on_progress) on_progress(progress);
+  };
   Catalog first(store);
-  read_objects(first, all_in(first), on_progress);
-  Catalog catalog = settle(std::move(first), on_progress);
+  read_objects(first, all_in(first), renewing);
+  Catalog catalog = settle(std::move(first), renewing);
   check_small_objects<OwnHeadName>(catalog);
   check_small_objects<DatabaseName>(catalog);
   check_small_objects<LineageName>(catalog);
   check_small_objects<ReignName>(catalog);
   check_small_objects<YieldName>(catalog);
-  check_small_objects<ClockName>(catalog);
+  check_small_objects<ClockNote>(catalog);
   return catalog;
 }
 
 Pruned prune(Store& store, RecordTime since, bool is_dry_run) {
   check_is_archive(store);
   return Pruner(store, since, is_dry_run).run();
+}
+
+Pruned prune(Store& store, std::chrono::milliseconds keep, bool is_dry_run) {
+  check_is_archive(store);
+  return Pruner(store, keep, is_dry_run).run();
 }
 
 }  // namespace wharf::archive

@@ -3,7 +3,6 @@
 #include <malloc.h>
 
 #include "api/state.h"
-#include "archive/clocks.h"
 #include "archive/histories.h"
 #include "archive/reports.h"
 #include "archive/restore.h"
@@ -59,7 +58,7 @@ CLI::Option* add_age(CLI::App& app, const std::string& name, auto& age, const st
 int list_contents(const Given& given, bool verifies) {
   const std::unique_ptr<Store> store = open_store(given.store);
   check_is_archive(*store);
-  Catalog catalog = verifies ? verify(*store, cli::ProgressBar().callback()) : survey(*store);
+  Catalog catalog = verifies ? verify(*store, cli::ProgressBar().callback(), warn) : survey(*store);
   cli::write_out(given.json ? contents_as_json(catalog) : contents_as_text(catalog));
   if (!catalog.damage().empty()) return cli::damaged;
   if (verifies) {
@@ -76,19 +75,18 @@ int list_contents(const Given& given, bool verifies) {
 
 void prune_archive(const Given& given) {
   const std::unique_ptr<Store> store = open_store(given.store);
-  const RecordTime since = given.since.empty() ? time_surely_ago(*store, given.keep)
-                                               : cli::parse_time(given.since).time_since_epoch().count();
+  const RecordTime since = given.since.empty() ? 0 : cli::parse_time(given.since).time_since_epoch().count();
   if (since > record_time_now())
     fail(Errc::invalid_argument, given.since, "is yet to come, so nothing was pruned");
-  const Pruned pruned = prune(*store, since, given.is_dry_run);
+  const Pruned pruned = given.since.empty() ? prune(*store, given.keep, given.is_dry_run)
+                                            : prune(*store, since, given.is_dry_run);
   cli::report_done(fmt::format(
       "{} {} objects of {}{}{}\n", given.is_dry_run ? "would remove" : "removed", pruned.objects,
       cli::size_text(static_cast<double>(pruned.bytes)),
-      pruned.held_objects == 0
-          ? ""
-          : fmt::format(
-                "; {} more stay for a restore or a write that is under way, or that was within 10 minutes",
-                pruned.held_objects),
+      pruned.held_objects == 0 ? ""
+                               : fmt::format("; {} more stay for a restore, a verification or a write that "
+                                             "is under way, or that was within 10 minutes",
+                                             pruned.held_objects),
       pruned.histories < 2
           ? ""
           : fmt::format("; {} histories stay, since each could be the latest", pruned.histories)));

@@ -22,6 +22,11 @@ void install(AtomicPair<LogPosition>& pair, LogPosition end, uint64_t value) {
 
 }  // namespace
 
+ClockReading read_clock(const Region& region) {
+  if (region->node.boot.load() == 0) region->node.boot.compare_exchange(0, identify_boot());
+  return read_clock(region->node.boot.load());
+}
+
 NodeRecord node_record(const Region& region) {
   return {region->node.epoch.load().value, region->node.digest.load().value, node_settings(region)};
 }

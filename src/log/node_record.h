@@ -3,7 +3,9 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 
+#include "log/clock.h"
 #include "shared/node.h"
 
 namespace wharf {
@@ -12,6 +14,9 @@ inline constexpr uint32_t node_feature = 1;  // in an opening, and in the closed
 // In an opening and in either mark, while the database is a cluster's member. It keeps out releases before 0.8, which would answer
 // and commit before the relay had opened the session.
 inline constexpr uint32_t member_feature = 2;
+// Beside node_feature: an UptimeTrailer follows each trailer. Releases before 0.8 wrote none.
+inline constexpr uint32_t uptime_feature = 4;
+inline constexpr uint32_t node_features = node_feature | uptime_feature;
 
 inline uint32_t member_flag(NodeSettings settings) {
   return settings.is_member() ? member_feature : 0;
@@ -36,13 +41,26 @@ struct NodeTrailer {
 };
 static_assert(sizeof(NodeTrailer) == 40);  // less than an entry, so the loop over those passes it by
 
+// When the record was made, by the host that made it first. Its header has the date.
+struct UptimeTrailer {
+  static constexpr uint32_t mark_value = UINT32_MAX;
+
+  uint32_t mark = mark_value;  // where an entry has its size, so it ends the loop over those
+  uint32_t spare = 0;
+  Uptime uptime;
+};
+inline constexpr uint32_t trailer_bytes = sizeof(NodeTrailer) + sizeof(UptimeTrailer);
+
 // What a record says of the history. A relay's records change it from what would follow from the record before.
 struct NodeStep {
   CommitNumber number = 0;
   NodeTrailer trailer;
-  uint64_t time = 0;  // a RecordTime, or 0 for this node's clock
+  std::optional<ClockReading> clock{};  // if another node made the commit
 };
 using NodeEdit = std::function<void(NodeStep&)>;
+
+// What a record that this node made now would say.
+ClockReading read_clock(const Region& region);
 
 // As of the last record that was indexed. If the head moves meanwhile, it may be a mixture.
 NodeRecord node_record(const Region& region);

@@ -13,6 +13,8 @@ std::optional<SegmentHeader> read_header_at(const platform::File& file, uint64_t
                        load<Opening>(&bytes[sizeof(RecordHeader)])};
   if ((header.opening.features & node_feature) != 0)
     header.node = load<NodeTrailer>(&bytes[opening_record_bytes]);
+  if ((header.opening.features & uptime_feature) != 0)
+    header.dated = load<UptimeTrailer>(&bytes[opening_record_bytes + sizeof(NodeTrailer)]);
   const bool intact =
       parse_record(bytes, start_of(generation_of(header.record.position)), header.opening.salt).has_value();
   return intact ? std::optional(header) : std::nullopt;

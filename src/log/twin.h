@@ -61,8 +61,11 @@ struct SegmentHeader {
   RecordHeader record;
   Opening opening;
   std::optional<NodeTrailer> node{};
+  std::optional<UptimeTrailer> dated{};
 
-  std::string bytes() const { return pack(record, opening) + (node ? pack(*node) : ""); }
+  std::string bytes() const {
+    return pack(record, opening) + (node ? pack(*node) : "") + (dated ? pack(*dated) : "");
+  }
 };
 
 // Whether an intact record starts a generation there, whatever the log's geometry. Throws if that cannot be read.

@@ -22,6 +22,8 @@ inline constexpr Nanos second = 1000 * millisecond;
 // between processes only for statistics and hints.
 Nanos now();
 Nanos clock_offset();            // by which this time namespace is ahead of the host; 0 if unknown
+Nanos uptime();                  // the host's, in any time namespace, and with the time for which it slept
+std::string boot_id();           // the same for all processes until the host restarts; empty if unknown
 void sleep_for(Nanos duration);  // a signal may cut it short
 void spin_once();                // one turn of a busy wait
 void yield();

@@ -10,11 +10,11 @@ constexpr size_t in_memory_max =
 constexpr uint64_t slice_bytes = 64 << 10;
 constexpr uint64_t slice_overlap = 16 << 10;  // for the record that crosses its end
 
-LoggedCommit described_by(const NodeRecord& node, const RecordHeader& record) {
+LoggedCommit described_by(const NodeRecord& node, const RecordHeader& record, Uptime uptime) {
   return {{node.epoch, record.commit, node.digest},
           record.position,
           record.end(),
-          record.time(),
+          {record.time(), uptime},
           !node.settings.is_member()};
 }
 
@@ -32,11 +32,13 @@ CommitLog::CommitLog(const Log& log)
 void CommitLog::refresh() {
   while (region_->log.head.key() != seen_) {
     const LogPosition floor = region_.header().floor;
-    LoggedCommit marked = described_by(node_record(region_),
-                                       {.position = floor, .commit = region_->log.indexed.point().commit});
-    marked.time = record_time_now();
+    LoggedCommit marked = described_by(
+        node_record(region_), {.position = floor, .commit = region_->log.indexed.point().commit}, {});
     const Head head = log_.settled_head(scratch_);
-    if (head.end() == floor) last_ = marked;  // the file was closed, and there is no log yet
+    if (head.end() == floor) {  // the file was closed, and there is no log yet
+      marked.clock = read_clock(region_);
+      last_ = marked;
+    }
     if (head.end() == floor || try_take_in(head)) {
       seen_ = head.end();
       break;
@@ -63,7 +65,8 @@ bool CommitLog::try_take_in(Head head) {
       const LogPosition previous_end = load<Opening>(&record[sizeof header]).previous_end;
       if (Stretch* before = newest_if_at(previous_end)) before->read_to = previous_end;
       begin_generation({log_.segments().find(generation_of(header.position)).value_or(0), header,
-                        load<Opening>(&record[sizeof header]), trailer_of(record)});
+                        load<Opening>(&record[sizeof header]), trailer_of(record),
+                        UptimeTrailer{.uptime = clock_of(record).uptime}});
     } else if (Stretch* newest = newest_if_at(header.position)) {
       add(*newest, record);
     }
@@ -114,8 +117,8 @@ void CommitLog::begin_generation(const SegmentHeader& header) {
   if (node.settings.has(NodeSettings::starts_anew)) stretches_.clear();
   while (!stretches_.empty() && stretches_.back().start.place.number > record.commit) stretches_.pop_back();
   if (!stretches_.empty()) stretches_.back().last = std::min(stretches_.back().last, record.commit);
-  stretches_.push_back(
-      {{record.end(), record.end(), header.segment, header.opening.salt}, described_by(node, record)});
+  stretches_.push_back({{record.end(), record.end(), header.segment, header.opening.salt},
+                        described_by(node, record, header.dated.value_or(UptimeTrailer()).uptime)});
 }
 
 CommitLog::Stretch* CommitLog::newest_if_at(LogPosition position) {
@@ -126,7 +129,7 @@ CommitLog::Stretch* CommitLog::newest_if_at(LogPosition position) {
 void CommitLog::add(Stretch& stretch, ByteSpan record) {
   const auto header = load<RecordHeader>(record.data());
   if (header.kind != RecordKind::commit) return;
-  const NodeRecord node = load<NodeTrailer>(record.last(sizeof(NodeTrailer)).data()).node;
+  const NodeRecord node = trailer_of(record).value().node;
   if (node.settings.has(NodeSettings::is_local)) return;
   if (stretch.commits.empty()) {
     note_use(stretch.generation());
@@ -135,7 +138,7 @@ void CommitLog::add(Stretch& stretch, ByteSpan record) {
     stretch.commits.clear();
     stretch.records.clear();
   }
-  stretch.commits.push_back(described_by(node, header));
+  stretch.commits.push_back(described_by(node, header, clock_of(record).uptime));
   stretch.commits.back().offset = stretch.records.size();
   stretch.records.insert(stretch.records.end(), record.begin(), record.end());
 }

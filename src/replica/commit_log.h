@@ -15,7 +15,7 @@ struct LoggedCommit {
   Place place;
   LogPosition begin{};  // of its record, or of a later segment header
   LogPosition end{};
-  RecordTime time = 0;   // of the same
+  ClockReading clock;    // of the same
   bool is_lone = false;  // whether the database was in no cluster
   uint32_t offset = 0;   // in the copy of its generation
 };

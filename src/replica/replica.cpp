@@ -74,7 +74,6 @@ struct Replica::Parts {
   Recorder recorder{pager};
   CommitLog commits{pager.log()};
   Rewriter rewriter;
-  const Restamper restamper{region.page_bytes()};
   Lookout lookout{region};
   bool must_sync = !is_spare;
   platform::Nanos next_note = 0;
@@ -172,7 +171,7 @@ std::vector<Shipped> Replica::read_commits(CommitNumber after, size_t bytes_max)
   std::vector<Shipped> shipped;
   size_t bytes = 0;
   commits.for_each_after(after, [&](const Place& parent, const LoggedCommit& commit, ByteSpan record) {
-    Shipped next = ship(record, parent, commit.place.number <= confirmed_to, parts_->restamper);
+    Shipped next = ship(record, parent, commit.place.number <= confirmed_to);
     bytes += next.bytes.size();
     if (bytes > bytes_max && !shipped.empty()) return false;
     shipped.push_back(std::move(next));
@@ -198,8 +197,6 @@ void Replica::append(std::span<const Shipped> commits) {
 
   const ScopeExit flush([&]() noexcept { parts.flush_later(); });
   const Arrival* arrival = nullptr;
-  // A commit that changes no page arrives without its time, and takes its parent's.
-  RecordTime time = parts.commits.find(parts.commits.last().number).value().time;
   const Recorder::Build build = [&](Draft& draft) {
     draft.adopt(std::span(parts.entries).subspan(arrival->first_entry, arrival->entry_count));
     // It may be an erase that took from its primary's reserve, and nothing is answered until most voters have it.
@@ -209,8 +206,7 @@ void Replica::append(std::span<const Shipped> commits) {
     const Place& place = arrival->place;
     const NodeSettings own = step.trailer.node.settings;
     step.number = place.number;
-    if (arrival->entry_count != 0) time = arrival->time;
-    step.time = time;
+    step.clock = arrival->clock;
     step.trailer.node =
         standby_record(place.epoch, place.digest, arrival->by_quorum || own.has(NodeSettings::by_quorum));
     step.trailer.node.settings.keep_kib = own.keep_kib;

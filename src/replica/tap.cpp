@@ -17,8 +17,12 @@ constexpr uint64_t usual_keep_bytes_max = uint64_t{8} << 30;
 }
 
 Moment moment_of(const LoggedCommit& commit, uint64_t tag) {
-  return {commit.place.number, commit.place.digest, tag, commit.time,
-          commit.is_lone ? number_of(commit.end) : 0};
+  return {commit.place.number,
+          commit.place.digest,
+          tag,
+          commit.clock.time,
+          commit.is_lone ? number_of(commit.end) : 0,
+          commit.clock.uptime};
 }
 
 // An epoch's first commit stores its tag.

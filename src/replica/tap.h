@@ -17,9 +17,15 @@ struct Moment {
   uint64_t tag = 0;  // see history/history.h
   RecordTime time = 0;
   Position position = 0;  // where it ends. It is 0 in a cluster, where each node has its own
+  Uptime uptime{};        // at that time
 
   bool is_same_commit(const Moment& other) const { return number == other.number && digest == other.digest; }
   Point point() const { return {tag, number}; }
+  ClockReading clock() const { return {time, uptime}; }
+  void set_clock(const ClockReading& clock) {
+    time = clock.time;
+    uptime = clock.uptime;
+  }
 };
 
 // For one who was given no size. It is never less than the database keeps already, since somebody may have asked for that.

@@ -10,13 +10,11 @@ struct WireHeader {
 
   uint64_t checksum = 0;
   uint64_t flags = 0;
+  ClockReading clock;
 };
 
-// Any stamp will do, with the checksum that the page would have under it. So the first entry's carries the commit's time,
-// in a way that release 0.4 takes too, and a cluster can be upgraded one host at a time.
+// Any stamp will do, with the checksum that the page would have under it.
 struct WireEntry {
-  static constexpr uint64_t is_time = uint64_t{1} << 63;
-
   PageId page;
   uint16_t delta_bytes;
   uint16_t is_whole;
@@ -51,23 +49,19 @@ bool read_entries(const Region& region, ByteSpan rest, std::vector<ForeignEntry>
 
 }  // namespace
 
-Shipped ship(ByteSpan record, const Place& parent, bool is_confirmed, const Restamper& restamper) {
+Shipped ship(ByteSpan record, const Place& parent, bool is_confirmed) {
   const auto header = load<RecordHeader>(record.data());
-  const NodeRecord node = load<NodeTrailer>(record.last(sizeof(NodeTrailer)).data()).node;
+  const NodeRecord node = trailer_of(record).value().node;
   Shipped commit{{node.epoch, header.commit, node.digest}, {}};
   std::string& bytes = commit.bytes;
   const auto add = [&](ByteSpan part) { bytes.append(part.data(), part.size()); };
   bytes.reserve(record.size());
   add(bytes_of(WireHeader{.flags = (node.settings.has(NodeSettings::by_quorum) ? WireHeader::by_quorum : 0) |
-                                   (is_confirmed ? WireHeader::is_confirmed : 0)}));
+                                   (is_confirmed ? WireHeader::is_confirmed : 0),
+                          .clock = clock_of(record)}));
   for_each_entry(record, [&](uint32_t offset, const EntryHeader& entry) {
-    WireEntry wired{entry.page(), static_cast<uint16_t>(entry.delta_bytes), entry.whole(),
-                    header.position + offset, entry.page_checksum};
-    if (offset == sizeof header) {
-      const LogPosition own = std::exchange(wired.stamp, LogPosition{WireEntry::is_time | header.time()});
-      wired.page_checksum = restamper.checksum_after(entry.page_checksum, own, wired.stamp);
-    }
-    add(bytes_of(wired));
+    add(bytes_of(WireEntry{entry.page(), static_cast<uint16_t>(entry.delta_bytes), entry.whole(),
+                           header.position + offset, entry.page_checksum}));
     add(record.subspan(offset + entry.delta_offset(), entry.delta_bytes));
   });
   seal(bytes, seed_of(parent, commit.place));
@@ -80,16 +74,15 @@ Arrival unpack(const Region& region, const Shipped& commit, const Place& parent,
   const size_t first = entries.size();
   if (bytes.size() >= sizeof(WireHeader) && is_sealed(bytes, seed_of(parent, commit.place)) &&
       commit.place.number > parent.number && commit.place.epoch >= parent.epoch) {
-    const uint64_t flags = load<WireHeader>(bytes.data()).flags;
-    if ((flags & ~(WireHeader::by_quorum | WireHeader::is_confirmed)) == 0 &&
+    const auto [sum, flags, clock] = load<WireHeader>(bytes.data());
+    if ((flags & ~(WireHeader::by_quorum | WireHeader::is_confirmed)) == 0 && clock.time <= record_time_max &&
         read_entries(region, bytes.subspan(sizeof(WireHeader)), entries)) {
-      const uint64_t stamp = entries.size() > first ? number_of(entries[first].stamp) : 0;
       return {commit.place,
               (flags & WireHeader::by_quorum) != 0,
               (flags & WireHeader::is_confirmed) != 0,
               first,
               entries.size() - first,
-              (stamp & WireEntry::is_time) != 0 ? stamp & record_time_max : 0};
+              clock};
     }
   }
   fail(Errc::corrupt, region.path(), "was sent commit ", commit.place.number, " of epoch ",

@@ -8,7 +8,7 @@
 namespace wharf::replica {
 
 // `record` is an intact commit record of a node. It `is_confirmed` if the sender knows that nothing can take it back.
-Shipped ship(ByteSpan record, const Place& parent, bool is_confirmed, const Restamper& restamper);
+Shipped ship(ByteSpan record, const Place& parent, bool is_confirmed);
 
 struct Arrival {
   Place place;
@@ -16,7 +16,7 @@ struct Arrival {
   bool is_confirmed = false;
   size_t first_entry = 0;
   size_t entry_count = 0;
-  RecordTime time = 0;  // by its primary's clock, or 0
+  ClockReading clock;  // its primary's
 };
 
 // Adds the commit's entries, which point into it, to `entries`. Errc::corrupt unless it is sound and follows `parent`.

@@ -1,252 +1,406 @@
+// A real database and archiver, on a host whose clock is set and which restarts. Only this process sees those clocks.
 #include "archive/clocks.h"
 
-#include "archive/catalog.h"
+#include <ctime>
+
+#include "api/state.h"
+#include "archive/archiver.h"
+#include "archive/goal.h"
+#include "archive/upkeep.h"
+#include "base/scope_exit.h"
 #include "fixture.h"
+#include "formats/points.h"
+
+namespace {
+
+std::atomic<int64_t> date_shift, uptime_shift;  // in milliseconds
+
+}  // namespace
+
+// NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming): the linker's names
+extern "C" int __real_clock_gettime(clockid_t clock, timespec* time);
+extern "C" int __wrap_clock_gettime(clockid_t clock, timespec* time) {
+  const int result = __real_clock_gettime(clock, time);
+  const int64_t shift = clock == CLOCK_REALTIME   ? date_shift.load()
+                        : clock == CLOCK_BOOTTIME ? uptime_shift.load()
+                                                  : 0;
+  const int64_t nanoseconds = (time->tv_sec * 1000 + shift) * 1'000'000 + time->tv_nsec;
+  *time = {nanoseconds / 1'000'000'000, nanoseconds % 1'000'000'000};
+  return result;
+}
+// NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming)
 
 namespace wharf::archive::test {
 namespace {
 
 using namespace std::chrono_literals;
+using testing::AllOf;
 
 constexpr int64_t second = 1000, hour = 3600 * second, day = 24 * hour;
 
-// A host whose archiver looks at its clocks once a second, or at least each hour.
-class NotedClock : public testing::Test {
+class SetClock : public Archive {
  protected:
-  NotedClock() { look(); }
-
-  void look() { notes_.note(now_, false); }
-  void pass(int64_t span) {
-    now_.uptime += span;
-    now_.time += span;
-    true_time_ += span;
+  SetClock() {
+    database().table("rows");
+    take_own_base();
+    store_ = open_store({place_});
   }
-  void run_for(int64_t span) {
-    for (; span > 0; span -= hour) {
-      pass(std::min(span, hour));
-      look();
+  ~SetClock() override { date_shift = uptime_shift = 0; }
+
+  Pager& pager() { return Database::State::engine_behind(database()).pager(); }
+
+  static void pass(int64_t span) {
+    date_shift += span;
+    uptime_shift += span;
+  }
+  void set_error(int64_t error) { date_shift += error - std::exchange(error_, error); }
+  static RecordTime shown_time() {
+    pass(second);
+    const RecordTime time = record_time_now();
+    pass(second);
+    return time;
+  }
+  RecordTime true_time() const { return shown_time() - error_; }
+
+  std::string commit() {
+    database().update(
+        [&](Transaction& change) { change.put(change.create_table("rows"), "key", concat(++commits_)); });
+    pass(second);
+    return cli::point_text(database().snapshot().point());
+  }
+
+  void archive() {
+    if (!streamer_) streamer_.emplace(pager(), *store_, platform::second);
+    streamer_->run_round(0, true);
+  }
+  void stop_archiver() { streamer_.reset(); }
+  void take_own_base() {
+    Archiver({.database = path_, .store = {place_}, .log = [](const std::string& /*line*/) {}})
+        .take_base_now();
+  }
+
+  // This process keeps its own boot's id, so the head is given another.
+  void restart(int64_t down, int64_t error) {
+    stop_archiver();
+    pass(down);
+    set_error(error);
+    uptime_shift += 10 * second - platform::uptime() / platform::millisecond;
+    pager().log().region()->node.boot.store(platform::random_u64() | 1);
+    Head head = read_head(*store_).value();
+    head.odometer.read_at.uptime.boot = 0;
+    put_object(*store_, head_name, bytes_of(head));
+  }
+
+  // The point, or else the error.
+  std::string find(const Goal& goal) {
+    Catalog catalog(*store_);
+    std::string point;
+    const auto look = [&] {
+      const Found found = find_goal(catalog, goal);
+      if (catalog.path_to(found.commit).bases.empty()) fail_unreachable(catalog, goal, found);
+      point = cli::point_text(found.landmark.point);
+    };
+    const std::optional<Error> error = caught(look, Errc::invalid_argument, Errc::not_found);
+    return error ? concat("refused: ", error->what()) : point;
+  }
+  std::string at(RecordTime time) { return find({Goal::Kind::time, time}); }
+  bool has(const std::string& point) { return find(parse_goal(point)) == point; }
+  static auto is_refused_with(const std::string& point) {
+    return AllOf(HasSubstr("a clock was set back"), HasSubstr(" " + point + " of "));
+  }
+
+  std::unique_ptr<Store> store_;
+  std::optional<LogStreamer> streamer_;
+  int64_t error_ = 0;
+  int commits_ = 0;
+};
+
+TEST_F(SetClock, ThatDatesOneCommitEarlyWithNoArchiverRefusesTheTimesBeforeIt) {
+  const std::string wanted = commit();
+  pass(4 * second);
+  const RecordTime time = true_time();
+  set_error(-3 * second);
+  commit();
+  set_error(0);
+  archive();
+  EXPECT_THAT(at(time), is_refused_with(wanted));
+}
+
+TEST_F(SetClock, ThatIsPutRightWithNoArchiverRefusesTheTimesThatItSkipped) {
+  restart(hour, -6 * second);
+  const std::string wanted = commit();
+  const RecordTime time = true_time();
+  commit();
+  archive();
+  stop_archiver();
+  set_error(0);
+  pass(hour);
+  commit();
+  archive();
+  EXPECT_THAT(at(time), is_refused_with(wanted));
+}
+
+TEST_F(SetClock, ThatStepsBackUnseenRefusesATimeThatCameTwice) {
+  for (const bool is_paused : {false, true}) {
+    restart(hour, 0);
+    commit();
+    pass(hour);
+    const std::string wanted = commit();
+    archive();
+    if (!is_paused) stop_archiver();
+    set_error(-10 * second);
+    const RecordTime time = shown_time();
+    pass(hour);
+    commit();
+    archive();
+    EXPECT_THAT(at(time), is_refused_with(wanted));
+  }
+}
+
+TEST_F(SetClock, ThatStepsBackAcrossARestartRefusesATimeThatCameTwice) {
+  commit();
+  pass(hour);
+  commit();
+  archive();
+  restart(second, -hour / 2);
+  const RecordTime time = shown_time();
+  pass(60 * second);
+  commit();
+  archive();
+  EXPECT_THAT(at(time), HasSubstr("a clock was set back"));
+}
+
+TEST_F(SetClock, ThatStepsBackRefusesAPrunedTime) {
+  const std::string wanted = commit();
+  const RecordTime time = true_time();
+  set_error(-hour);
+  commit();
+  take_own_base();
+  restart(2 * hour, 0);
+  commit();
+  archive();
+  prune(*store_, true_time() - 60 * second, false);
+  EXPECT_FALSE(has(wanted));
+  EXPECT_THAT(at(time), HasSubstr("a moment that the archive does not have"));
+}
+
+// Either setting could be the right one.
+TEST_F(SetClock, ThatWasAheadForAMomentNeedsAPointUntilTheNextRestart) {
+  for (const bool is_idle : {false, true}) {
+    set_error(30 * day);
+    if (!is_idle) commit();
+    archive();
+    set_error(0);
+    std::string wanted = commit();
+    RecordTime time = true_time();
+    commit();
+    archive();
+    EXPECT_THAT(at(time), is_refused_with(wanted));
+
+    restart(31 * day, 0);
+    wanted = commit();
+    time = true_time();
+    commit();
+    archive();
+    EXPECT_EQ(at(time), wanted);
+  }
+}
+
+TEST_F(SetClock, ByLittleStillRestoresATimeThatIsFurtherFromAnyCommit) {
+  const std::string wanted = commit();
+  set_error(-2 * second);
+  pass(hour);
+  const RecordTime time = true_time();
+  pass(hour);
+  commit();
+  archive();
+  EXPECT_EQ(at(time), wanted);
+}
+
+TEST_F(SetClock, From1970RestoresTheTimesAfterThat) {
+  restart(hour, -static_cast<int64_t>(record_time_now()) + 20 * day);
+  commit();
+  archive();
+  set_error(0);
+  const std::string wanted = commit();
+  const RecordTime time = true_time();
+  commit();
+  archive();
+  EXPECT_EQ(at(time), wanted);
+}
+
+// The boots before and after it show that it was wrong.
+TEST_F(SetClock, ThatIsWrongThroughoutABootAnswersForNoTimeAroundIt) {
+  for (const int64_t error : {-30 * day, 30 * day}) {
+    const std::string before = commit();
+    const RecordTime time = true_time();
+    restart(hour, error);
+    commit();
+    commit();
+    take_own_base();
+    restart(hour, 0);
+    commit();
+    archive();
+    EXPECT_THAT(at(time), HasSubstr("a clock was set back"));
+    prune(*store_, time, false);
+    EXPECT_TRUE(has(before));
+    EXPECT_THAT(at(time), HasSubstr("a clock was set back"));
+  }
+}
+
+TEST_F(SetClock, ThatStepsBackLetsNoPruningSinceATimeTakeThatTime) {
+  const std::string wanted = commit();
+  const RecordTime time = true_time();
+  set_error(-hour);
+  commit();
+  take_own_base();
+  prune(*store_, time, false);
+  EXPECT_TRUE(has(wanted));
+}
+
+TEST_F(SetClock, ThatLeapsAheadPrunesNothingOfThePeriod) {
+  const std::string wanted = commit();
+  commit();
+  take_own_base();
+  for (const bool restarts : {false, true}) {
+    restarts ? restart(hour, 60 * day) : set_error(30 * day);
+    EXPECT_EQ(prune(*store_, 7 * 24h, false).objects, 0U);
+    archive();
+    EXPECT_EQ(prune(*store_, 7 * 24h, false).objects, 0U);
+  }
+  pass(6 * day);
+  prune(*store_, 7 * 24h, false);
+  EXPECT_TRUE(has(wanted));
+  pass(2 * day);
+  prune(*store_, 7 * 24h, false);
+  EXPECT_FALSE(has(wanted));
+}
+
+TEST_F(SetClock, ThatStepsFarBackKeepsNoErasedRow) {
+  set_error(2 * day);
+  const std::string secret = commit();
+  archive();
+  set_error(0);
+  commit();
+  take_own_base();
+  prune(*store_, 0s, false);
+  EXPECT_FALSE(has(secret));
+}
+
+TEST_F(SetClock, From1970AtEachBootStillPrunes) {
+  for (int boot = 0; boot < 7; ++boot) {
+    restart(hour, -static_cast<int64_t>(record_time_now() - error_) + 20 * day);
+    archive();
+    set_error(0);
+    pass(day);
+    commit();
+    take_own_base();
+    prune(*store_, 36h, false);
+  }
+  EXPECT_EQ(files_in("base").size(), 3U);
+}
+
+TEST_F(SetClock, OfAnArchiverThatWasAwayDoesNotAgeWhatAnotherHasStored) {
+  archive();
+  const Head before = read_head(*store_).value();
+  pass(30 * day);
+  Head others = before;  // of another host, which began where the head stood
+  others.odometer = {before.odometer.milliseconds + hour};
+  ++others.writer;
+  put_object(*store_, head_name, bytes_of(others));
+  archive();
+  EXPECT_LT(read_head(*store_).value().odometer.milliseconds, before.odometer.milliseconds + day);
+}
+
+TEST_F(SetClock, ThatIsRightLeavesTwoNotesForEachBoot) {
+  for (int boot = 0; boot < 3; ++boot) {
+    restart(hour, 0);
+    for (int round = 0; round < 3; ++round) {
+      commit();
+      archive();
+      stop_archiver();
     }
   }
-  void step(int64_t span) {
-    now_.time += span;
-    run_for(second);
+  EXPECT_EQ(files_in(ClockNote::folder).size(), 7U);
+}
+
+// The relays' own clocks are right, so only the commits show the step.
+TEST_F(Archive, OfAStandbyKnowsOfAStepOfItsPrimarysClock) {
+  const ScopeExit put_right([]() noexcept { date_shift = 0; });
+  Site primary("a", directory_.file("key")), standby("b", directory_.file("key"));
+  path_ = primary.path();
+  write();
+  primary.expect_command({"init", "--lagging", "--key-out", directory_.file("key")}, 0, "is a primary now");
+  standby.relay_options = {"--join", primary.address(), "--archive", place_, "--archive-every", "20ms"};
+  primary.start();
+  standby.start();
+  standby.await_log("took a base");
+  const State wanted = write();
+  date_shift = -hour;
+  workload_.write(database());
+  date_shift = 0;
+  const State last = write();
+  await("the last commit", [&] {
+    return run({WHARF_COMMAND, "restore", restored_, "--archive", place_, "--until", last.point}).status == 0;
+  });
+  expect_command(restoring(wanted.time), 2, " " + wanted.point + " of ");
+}
+
+// Each boot has one commit under a right clock. A time is the true one, or one that the clock showed just before a commit.
+class RandomClock : public SetClock, public testing::WithParamInterface<int> {};
+
+TEST_P(RandomClock, GivesNoWrongCommitAndPrunesNothingOfThePeriod) {
+  wharf::test::Random random(GetParam());
+  const bool steps = GetParam() % 4 != 0;
+  const auto any_span = [&] {
+    return std::array{2 * second, 15 * second, hour, 3 * day}.at(random.below(4));
+  };
+  const auto any_error = [&] { return steps ? (random.one_in(2) ? 1 : -1) * any_span() : 0; };
+  struct Mark {
+    RecordTime time;
+    RecordTime true_time;
+    std::string point;
+  };
+  std::vector<Mark> marks;
+  std::string last = commit();
+  const auto mark = [&](bool is_true) {
+    const RecordTime time = true_time();
+    marks.push_back({is_true ? time : time + error_, time, last});
+  };
+  const int64_t keep = 2 * any_span();
+  for (int boot = 0; boot < 4; ++boot) {
+    const uint64_t size = random.between(1, 6), right = random.below(size);
+    for (uint64_t index = 0; index < size; ++index) {
+      if (index == right || random.one_in(5)) set_error(index == right ? 0 : any_error());
+      pass(any_span());
+      mark(index == 0 || random.one_in(2));
+      last = commit();
+      if (random.one_in(3)) archive();
+      if (random.one_in(4)) stop_archiver();
+      if (random.one_in(6)) take_own_base();
+      if (random.one_in(8)) prune(*store_, std::chrono::milliseconds(keep), false);
+    }
+    mark(true);
+    restart(any_span(), random.one_in(3) ? any_error() : 0);
   }
-  void restart_after(int64_t span, int64_t leap) {
-    pass(span);
-    now_ = {.boot = now_.boot + 1, .uptime = 10 * second, .time = now_.time + leap, .commit = now_.commit};
-    notes_.forget();
-    look();
-  }
-  ClockName commit() {
-    run_for(second);
-    ++now_.commit;
-    const ClockName made = now_;
-    run_for(second);
-    return made;
-  }
-
-  // How far back a pruning to a week reaches, by the true time.
-  int64_t kept() { return static_cast<int64_t>(true_time_ - time_surely_ago(*store_, 7 * 24h, now_)); }
-  bool is_doubted(RecordTime time, const ClockName& answer) {
-    return is_in_doubt(*store_, time, answer.commit, answer.time);
-  }
-
-  TempDir directory_;
-  std::unique_ptr<Store> store_ = open_store({directory_.file(".")});
-  ClockNotes notes_{*store_};
-  RecordTime true_time_ = 20'000 * day;
-  ClockName now_{.boot = 1, .uptime = hour, .time = true_time_, .commit = 1};
-};
-
-TEST_F(NotedClock, ThatIsRightKeepsJustThePeriodInFewObjects) {
-  run_for(day);
-  restart_after(hour, 0);
-  run_for(day);
-  pass(10 * day);
-  EXPECT_EQ(kept(), 7 * day);
-  EXPECT_EQ(store_->list(ClockName::folder).size(), 4U);
-}
-
-TEST_F(NotedClock, ThatLeapsAheadPrunesNothingOfThePeriod) {
-  step(30 * day);
-  EXPECT_EQ(kept(), 7 * day);
-  pass(9 * day);
-  EXPECT_EQ(kept(), 7 * day - 30 * day);  // all that is left has the wrong dates
-}
-
-TEST_F(NotedClock, ThatLeapsAheadAndStaysSoAfterARestartPrunesNothingOfThePeriod) {
-  step(30 * day);
-  restart_after(hour, 0);
-  EXPECT_EQ(kept(), 7 * day);
-}
-
-TEST_F(NotedClock, ThatLeapsAheadUnseenCountsOnlyForAboutAPeriod) {
-  pass(hour);
-  now_.time += 30 * day;
-  EXPECT_EQ(kept(), 7 * day);
-  pass(8 * day);
-  EXPECT_EQ(kept(), 7 * day - 30 * day);
-}
-
-TEST_F(NotedClock, ThatLeapsFarAheadUntilARestartHoldsUpNoPruning) {
-  step(3000 * day);
-  restart_after(hour, -3000 * day);
-  EXPECT_EQ(kept(), 7 * day);
-}
-
-TEST_F(NotedClock, OfAFreshMachineEachWeekKeepsJustThePeriod) {
-  for (int week = 0; week < 10; ++week) restart_after(7 * day, 0);
-  EXPECT_EQ(kept(), 7 * day);
-}
-
-TEST_F(NotedClock, OfAStandbyHoldsUpNoOtherHostsPruning) {
-  uint64_t boot = 7;
-  for (const int64_t error : {-20 * day, 2 * hour}) {
-    ClockNotes notes(*store_);
-    notes.note({.boot = ++boot, .uptime = second, .time = now_.time + error}, false);
-    run_for(hour);
-    EXPECT_EQ(kept(), 7 * day);
-    notes.note({.boot = boot, .uptime = second + hour, .time = now_.time}, false);
-    EXPECT_EQ(kept(), 7 * day);
+  set_error(0);
+  archive();
+  const RecordTime now = true_time();
+  for (const Mark& each : marks) {
+    const std::string answer = at(each.time);
+    const bool is_kept = has(each.point);
+    EXPECT_TRUE(is_kept || each.true_time + keep < now) << each.point;
+    EXPECT_TRUE(answer == each.point || (answer.starts_with("refused") && (steps || !is_kept)))
+        << each.point << " " << answer;
   }
 }
 
-TEST_F(NotedClock, ThatIsSetFarBackAndPartlyForwardKeepsWhatItDatedMeanwhile) {
-  step(-30 * day);
-  const ClockName misdated = commit();
-  step(20 * day);
-  EXPECT_LT(time_surely_ago(*store_, 7 * 24h, now_), misdated.time);
+// WHARF_ROUNDS asks for more.
+int seeds() {
+  const char* const wanted = std::getenv("WHARF_ROUNDS");
+  return wanted == nullptr ? 24 : std::stoi(wanted);
 }
-
-TEST_F(NotedClock, PutsOnlyTheTimesThatCameAgainInDoubt) {
-  const ClockName good = commit();
-  run_for(2 * hour);
-  const ClockName last = commit();
-  step(-hour);
-  run_for(5 * second);
-  const RecordTime again = now_.time;
-  step(hour);
-  EXPECT_TRUE(is_doubted(again, good));
-  EXPECT_FALSE(is_doubted(again - 10 * second, good));
-  EXPECT_FALSE(is_doubted(again + 10 * second, good));
-  EXPECT_FALSE(is_doubted(last.time + second, last));
-}
-
-TEST_F(NotedClock, PutsTheParentOfACommitThatWasDatedAheadInDoubt) {
-  const ClockName parent = commit();
-  run_for(hour);
-  step(hour);
-  commit();
-  step(-hour);
-  EXPECT_TRUE(is_doubted(now_.time + second, parent));
-  EXPECT_FALSE(is_doubted(parent.time + second, parent));
-}
-
-TEST_F(NotedClock, PutsTheSkippedTimesOfACommitThatWasDatedEarlyInDoubt) {
-  restart_after(day, -hour);
-  const ClockName early = commit();
-  step(hour);
-  EXPECT_TRUE(is_doubted(now_.time - hour / 2, early));
-  EXPECT_FALSE(is_doubted(now_.time + second, early));
-}
-
-TEST_F(NotedClock, PutsSkippedTimesInDoubtAfterAFailoverToo) {
-  restart_after(day, -hour);
-  const ClockName early = commit();
-  step(hour);
-  ClockNotes(*store_).note({.boot = 7, .uptime = day, .time = now_.time, .commit = now_.commit}, false);
-  EXPECT_TRUE(is_doubted(now_.time - hour / 2, early));
-}
-
-TEST_F(NotedClock, PutsNothingInDoubtByAStepOnAStandby) {
-  for (const int64_t span : {hour, -hour}) {
-    const CommitNumber last = std::exchange(now_.commit, 0);
-    run_for(second);
-    step(span);
-    run_for(3 * hour);
-    const ClockName anothers{.time = now_.time - 60 * second, .commit = last + 1};
-    now_.commit = last + 2;
-    run_for(second);
-    notes_.note(now_, true);
-    EXPECT_FALSE(is_doubted(anothers.time + second, anothers));
-  }
-}
-
-TEST_F(NotedClock, IsStoredOnBothSidesOfAChangeOfRole) {
-  run_for(second);
-  now_.commit = 0;
-  run_for(second);
-  EXPECT_EQ(store_->list(ClockName::folder).size(), 3U);
-}
-
-TEST_F(NotedClock, PutsNothingInDoubtByAnIdleLeapThatIsTakenBack) {
-  const ClockName last = commit();
-  step(hour);
-  step(-hour);
-  EXPECT_FALSE(is_doubted(now_.time + hour / 2, last));
-}
-
-TEST_F(NotedClock, ThatIsCorrectedALittleWithNoArchiverPutsLittleInDoubt) {
-  const ClockName first = commit();
-  now_.commit += 1000;
-  pass(day);
-  notes_.forget();
-  step(-3 * second);
-  EXPECT_TRUE(is_doubted(now_.time, first));
-  EXPECT_FALSE(is_doubted(now_.time - 4 * second, first));
-  run_for(hour);
-  step(-second);
-  EXPECT_FALSE(is_doubted(now_.time, first));
-}
-
-class NotedByAnArchiver : public Archive {
- protected:
-  NotedByAnArchiver() {
-    write();
-    take_base();
-    first_.emplace(write());
-    write();
-    take_base();
-    store_ = open_store({place_});
-    reading_ = std::ranges::max(names_in<ClockName>(*store_), {}, &ClockName::uptime);
-  }
-
-  std::optional<State> first_;
-  std::unique_ptr<Store> store_;
-  ClockName reading_;
-};
-
-TEST_F(NotedByAnArchiver, AClockThatWasBehindHoldsUpPruningButForThatToNothing) {
-  reading_.time -= day;
-  ++reading_.uptime;
-  put_object(*store_, spelled(reading_), {});
-  expect_command({"archive", "prune", place_, "--keep", "1ms"}, 0, "removed 0 objects");
-  expect_command({"archive", "prune", place_, "--keep", "0s"}, 0);
-  EXPECT_EQ(files_in("base").size(), 1U);
-}
-
-// Another host's leap is dated ahead, so that it stays recent. The lapsed hold gives the pruning something to report.
-TEST_F(NotedByAnArchiver, ALeapAheadHoldsUpTheArchiversOwnPruning) {
-  ClockName other{.boot = 7, .uptime = hour, .time = reading_.time - day, .commit = 1};
-  put_object(*store_, spelled(other), {});
-  ++other.uptime;
-  other.time = reading_.time + hour;
-  put_object(*store_, spelled(other), {});
-  put_object(*store_, spelled(HoldName{.time = reading_.time - day}), {});
-  const Relay relay(path_, place_, {"--archive-keep", "1ms"});
-  await("pruning", [&] { return relay.log().find("pruned") != std::string::npos; });
-  expect_restores(first_.value().point, first_.value());
-}
-
-TEST_F(NotedByAnArchiver, AStepBackRefusesATimeThatHasNoCommitOfItsOwn) {
-  const State& first = first_.value();
-  expect_restores(first);
-  ++reading_.uptime;
-  reading_.time -= hour;
-  put_object(*store_, spelled(reading_), {});
-  expect_command(restoring(first.time), 2, "a clock was set back");
-  expect_restores(first.point, first);
-}
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomClock, testing::Range(0, seeds()));
 
 }  // namespace
 }  // namespace wharf::archive::test

@@ -31,7 +31,10 @@ extern "C" int fsync(int fd) {
 }
 
 extern "C" int fdatasync(int fd) {
-  if (at_next_head && path_of(fd).parent_path().filename() == "head") std::exchange(at_next_head, {})();
+  constexpr off_t empty_object_bytes = 33;  // as the guard against older releases, which is no head
+  if (at_next_head && path_of(fd).parent_path().filename() == "head" &&
+      lseek(fd, 0, SEEK_END) != empty_object_bytes)
+    std::exchange(at_next_head, {})();
   return static_cast<int>(syscall(SYS_fdatasync, fd));
 }
 

@@ -105,42 +105,98 @@ TEST_F(Archive, ALaterReleasesObjectIsRefusedAndNotTakenForDamage) {
   const std::unique_ptr<Store> store = open_store({place_});
   const std::string name = store->list(BaseName::folder).at(0).name;
   std::string object = store->get(name).value();
-  object.at(16) = 2;
+  object.at(16) = 3;
   seal(object, checksum(name));
   store->put(name, object);
   expect_command(restoring("latest"), 6, "later release");
 }
 
-TEST_F(Archive, OfVersion1StillRestoresEachMoment) {
-  const std::string folder = FIXTURES_FOLDER "/archive-1/";
-  fs::copy(folder + "archive", place_, fs::copy_options::recursive);
-  expect_command({"archive", "verify", place_}, 0, "went its own way");
-  std::istringstream moments(file_text(folder + "moments"));
-  int count = 0;
-  for (std::string time, point; moments >> time >> point; ++count) {
-    for (const std::string& until : {time, point}) {
-      expect_command(restoring(until), 0, point);
-      EXPECT_EQ(expect_command({"dump", restored_}, 0), file_text(folder + point + ".dump"));
-    }
+// Each folder has an archive, and the time, point and dump of some moments.
+class Released : public Archive {
+ protected:
+  void use(const std::string& name) {
+    folder_ = FIXTURES_FOLDER "/" + name + "/";
+    fs::copy(folder_ + "archive", place_, fs::copy_options::recursive);
   }
-  EXPECT_EQ(count, 5);
+
+  // Version 1 has no uptimes, so a time is only answered with its point.
+  void expect_moments(int version, int wanted) {
+    std::istringstream moments(file_text(folder_ + "moments"));
+    int count = 0;
+    for (std::string time, point; moments >> time >> point; ++count) {
+      expect_command(restoring(time), version == 1 ? 2 : 0, version == 1 ? "instead: " + point : point);
+      expect_command(restoring(point), 0, point);
+      EXPECT_EQ(expect_command({"dump", restored_}, 0), file_text(folder_ + point + ".dump"));
+    }
+    EXPECT_EQ(count, wanted);
+  }
+
+  // The folder also has the database, whose kept log has commits that the archive lacks.
+  void go_on() {
+    fs::copy(folder_ + "database", fs::path(path_).parent_path());
+    database_.emplace(Database::open(path_));
+    Relay(path_, place_).stop();
+  }
+
+  std::string folder_;
+};
+
+TEST_F(Released, Version1StillRestoresEachMoment) {
+  use("archive-1");
+  expect_command({"archive", "verify", place_}, 0, "went its own way");
+  expect_moments(1, 5);
+}
+
+TEST_F(Released, Version1IsArchivedToAndPrunedAfterTheUpgrade) {
+  use("archive-1-of-0.7.3");
+  go_on();
+  expect_moments(1, 4);
+  const std::vector<State> states{State(database()), write()};
+  take_base();
+  for (const State& state : states) expect_restores(state);
+  expect_command({"archive", "verify", place_}, 0);
+  expect_command({"archive", "prune", place_, "--keep", "1h"}, 0, "removed 0 objects");
+  expect_command({"archive", "prune", place_, "--keep", "1ms"}, 0);
+  EXPECT_EQ(files_in("base").size(), 1U);
+  expect_restores("latest", states.back());
+}
+
+TEST_F(Released, Version2StillRestoresEachMomentAndGoesOn) {
+  use("archive-2");
+  go_on();
+  expect_command({"archive", "verify", place_}, 0);
+  expect_moments(2, 4);
+}
+
+// Releases before 0.8 read every head before they prune, and stop at one of a later version.
+TEST_F(Archive, HasAHeadThatKeepsOlderReleasesOut) {
+  write();
+  take_base();
+  EXPECT_EQ(open_store({place_})->get("head/0000000000000000-0").value().at(16), 2);
 }
 
 class Clocks : public Archive {
  protected:
   // After a base of commit 1 come commits 2, 3 and so on, which change nothing, so many seconds later.
+  // No note shows a step, as if it were too small for one.
   void archive_commits_at(std::initializer_list<RecordTime> seconds) {
     database().table("rows");
     take_base();
     const std::unique_ptr<Store> store = open_store({place_});
     Moment last = read_head(*store).value().last;
+    const ClockReading start = last.clock();
     start_ = last.time;
     LogWriter writer(Geometry::tiny().page_bytes);
     for (const RecordTime second : seconds) {
       writer.begin(last);
-      last = {last.number + 1, last.digest + 1, last.tag, start_ + second * 1000};
+      last = {last.number + 1,
+              last.digest + 1,
+              last.tag,
+              start_ + second * 1000,
+              0,
+              {start.uptime.boot, start.uptime.milliseconds + second * 1000}};
       writer.try_add(last, {});
-      writer.put(*store, 100 + last.number, {}, 0);
+      writer.put(*store, 100 + last.number, 1, {}, 0);
     }
   }
   Words restoring_second(RecordTime second) const { return restoring(time_text(start_ + second * 1000)); }

@@ -80,7 +80,7 @@ struct Model {
       writer.try_add(last, {});
       if (random.one_in(5)) take_base(last);
     }
-    writer.put(store, own_serial, {clock + 1}, 0);
+    writer.put(store, own_serial, 0, {clock + 1}, 0);
     object_ends.push_back(last);
   }
 
@@ -203,7 +203,10 @@ TEST(ForkedHistories, ArePrunedDownToANewBase) {
 TEST(ForkedHistories, ShowNoDamageToAVerificationBesideAPruning) {
   for (uint64_t seed = 0; seed < seeds; ++seed) {
     Model model(seed);
-    model.store.before_manifest = [&] { prune(model.store, model.clock, false); };
+    model.store.before_manifest = [&] {  // as if the verification could take no hold
+      std::erase_if(model.store.objects, [](const auto& each) { return each.first.starts_with("hold/"); });
+      prune(model.store, model.clock, false);
+    };
     ASSERT_THAT(verify(model.store, {}).damage(), testing::IsEmpty()) << seed;
   }
 }

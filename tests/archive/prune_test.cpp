@@ -83,7 +83,7 @@ TEST_F(Pruning, RemovesAnUnfinishedBaseOnlyOnceItsHoldHasLapsed) {
   store_->remove({spelled(hold)});
   hold.time -= HoldName::lifetime + 1;
   put_object(*store_, spelled(hold), {});
-  for (const std::string folder : {"base/", "clock/", "reign/", "yield/", "database/"})
+  for (const std::string folder : {"base/", "boot/", "reign/", "yield/", "database/"})
     put_object(*store_, folder + spelled(PartialName{hold.time}), {});
   prune(*store_, 0, false);
   EXPECT_EQ(files_in(""), files);
@@ -114,117 +114,31 @@ TEST_F(Pruning, ARestoreGoesThroughACompactionAndTheStartOfAFeed) {
   EXPECT_EQ(expect_command({"feed", "read", restored_}, 0), expect_command({"feed", "read", path_}, 0));
 }
 
+TEST_F(Pruning, RemovesNothingWhileTheArchiveIsVerified) {
+  std::optional<Pruned> pruned;
+  verify(*store_, [&](const Progress& /*progress*/) {
+    if (!pruned) pruned = prune(*store_, std::chrono::seconds(0), false);
+  });
+  EXPECT_EQ(pruned.value().objects, 0U);
+  EXPECT_GT(pruned.value().held_objects, 0U);
+  EXPECT_EQ(prune(*store_, std::chrono::seconds(0), false).objects, pruned.value().held_objects);
+}
+
 TEST_F(Archive, KeepsAnIdleTimeFromBeforeTheClockWasSetFarBack) {
+  constexpr RecordTime day = 24 * 3600 * 1000;
   const State idle = write();
   take_base();
   const std::unique_ptr<Store> store = open_store({place_});
   Head head = read_head(*store).value();
-  head.last.time += clock_error_max / 2;
-  head.reach.time += clock_error_max * 30;
+  head.last.time += day / 2;
+  head.reach.time += day * 30;
   put_object(*store, head_name, bytes_of(head));
   for (int round = 0; round < 2; ++round) {
     write();
     take_base();
   }
-  prune(*store, head.reach.time - clock_error_max, false);
+  prune(*store, head.reach.time - day, false);
   expect_restores(idle.point, idle);
-}
-
-// The true time is a month after this clock's, which the last two commits have.
-class ClockThatIsBehind : public Archive {
- protected:
-  ClockThatIsBehind() {
-    write();
-    take_base();
-    store_ = open_store({place_});
-    first_base_ = Catalog(*store_).bases().front().name;
-    last_ = first_base_.moment();
-    wrong_time_ = last_.time;
-    true_time_ = wrong_time_ + 30 * day;
-    serial_ = read_head(*store_).value().serial;
-    for (const RecordTime time : {true_time_, true_time_ + 10, wrong_time_}) commit_at(time);
-    put_base();
-    commit_at(wrong_time_ + 10);
-  }
-
-  void put_base() {
-    BaseName base = first_base_;
-    base.serial = serial_;
-    base.commit = id_of(last_);
-    base.times = {last_.time, last_.time};
-    put_object(*store_, spelled(base), get_object(*store_, spelled(first_base_)));
-  }
-
-  void commit_at(RecordTime time) {
-    LogWriter writer(4096);
-    writer.begin(last_);
-    last_ = {last_.number + 1, last_.digest + 1, last_.tag, time};
-    EXPECT_TRUE(writer.try_add(last_, {}));
-    writer.put(*store_, ++serial_, {}, 0);
-  }
-
-  static constexpr RecordTime day = 24 * 3600 * 1000;
-  RecordTime wrong_time_ = 0, true_time_ = 0;
-  std::unique_ptr<Store> store_;
-  BaseName first_base_;
-  Moment last_;
-  uint64_t serial_ = 0;
-};
-
-TEST_F(ClockThatIsBehind, PrunesWhatSeemsFarAheadOnlyOnceThePeriodHasPassed) {
-  EXPECT_EQ(prune(*store_, wrong_time_ - 7 * day, false).objects, 0U);
-  while (record_time_now() <= last_.time) std::this_thread::yield();  // it is dated up to 10 ms ahead
-  prune(*store_, record_time_now(), false);
-  EXPECT_EQ(files_in("log").size(), 1U);
-}
-
-TEST_F(ClockThatIsBehind, LetsNoCommitAnswerAloneForTheTimesThatItSkipsWhenPutRight) {
-  commit_at(true_time_ + 30);
-  commit_at(true_time_ + 50);
-  for (const RecordTime time : {true_time_ - day, true_time_ + 20}) {
-    Catalog catalog(*store_);
-    EXPECT_THAT(
-        [&] {
-          find_goal(catalog, {Goal::Kind::time, time});
-        },
-        testing::ThrowsMessage<Error>(HasSubstr("a clock was set back")));
-  }
-  Catalog catalog(*store_);
-  EXPECT_EQ(find_goal(catalog, {Goal::Kind::time, true_time_ + 40}).commit.number, last_.number - 1);
-}
-
-TEST_F(ClockThatIsBehind, StillShowsAfterAPruning) {
-  commit_at(true_time_ + 2 * day);
-  prune(*store_, true_time_ + day, false);
-  Catalog catalog(*store_);
-  EXPECT_THROW(find_goal(catalog, {Goal::Kind::time, true_time_ + 5}), Error);
-}
-
-TEST_F(ClockThatIsBehind, ByAnHourLetsTheLogBeforeTheLastBaseGo) {
-  const RecordTime start = wrong_time_ + 100 * day, hour = day / 24;
-  for (const RecordTime time : {start, start + 10, start - hour}) commit_at(time);
-  put_base();
-  prune(*store_, start + hour, false);
-  EXPECT_THAT(files_in("log"), testing::IsEmpty());
-}
-
-TEST_F(ClockThatIsBehind, LetsNoParentAnswerAloneIfItsChildMayBeDatedFarTooLate) {
-  const RecordTime start = wrong_time_ + 100 * day;
-  const auto find = [&](RecordTime time) {
-    Catalog catalog(*store_);
-    return find_goal(catalog, {Goal::Kind::time, time}).commit.number;
-  };
-  for (const RecordTime time : {start - 10, start, start + 30 * day}) commit_at(time);
-  EXPECT_EQ(find(start + 5), last_.number - 1);
-
-  const Head head = read_head(*store_).value();
-  put_object(*store_, head_name, bytes_of(Head{serial_, head.writer, last_, {start + 10}}));
-  EXPECT_THROW(find(start + 5), Error);
-  put_object(*store_, head_name, bytes_of(head));
-
-  for (const RecordTime time : {start + 30 * day + 1, start + 10}) commit_at(time);
-  EXPECT_THROW(find(start + 5), Error);
-  EXPECT_EQ(find(start - 5), last_.number - 4);
 }
 
 }  // namespace

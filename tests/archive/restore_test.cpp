@@ -107,7 +107,7 @@ TEST_F(ThreeObjects, ABaseThatLastedForNoMillisecondIsNamedByItsPointAlone) {
   fs::remove(logs_[0]);
   const BaseName base = parse<BaseName>(fs::relative(files_in("base").at(0), place_).string()).value();
   if (base.times.high != base.times.low)
-    move_to_reach(*open_store({.place = place_}), base, {.time = base.times.low});
+    move_to_reach(*open_store({.place = place_}), base, {.time = base.times.low}, 1);
   const std::string point = cli::point_text(base.moment().point());
   expect_command(restoring(states_[0].time), 1, "to be had is " + point);
   expect_command(restoring(point), 0);
@@ -179,7 +179,7 @@ TEST_F(Archive, VerifyReadsTheHeadAndTheDatabasesName) {
 TEST_F(Archive, VerifyReadsTheNotesOfClocks) {
   write();
   take_base();
-  const std::string file = files_in("clock").at(0);
+  const std::string file = files_in("boot").at(0);
   spoil(file);
   expect_command({"archive", "verify", place_}, 3, file);
 }

@@ -194,9 +194,9 @@ TEST_F(LogBytes, RecordsOfUnknownKindsLengthsOrFeaturesAreRefused) {
   expect_malformed(opening, RecordKind::opening, sizeof(Opening) + 8);
 
   const auto set_flag = [](RecordHeader& /*header*/, std::string& body) {
-    body[offsetof(Opening, features)] = 4;
+    body[offsetof(Opening, features)] = 64;
   };
-  expect_refused_after([&] { forge(opening, set_flag); }, Errc::incompatible, "flags 0x4); upgrade Wharf");
+  expect_refused_after([&] { forge(opening, set_flag); }, Errc::incompatible, "flags 0x40); upgrade Wharf");
   EXPECT_EQ(contents_of(path_)["t"].size(), 2U);
 }
 

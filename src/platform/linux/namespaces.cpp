@@ -1,6 +1,7 @@
 // What it takes to compare this process's ids and times with those of a process in another container.
 #include <sys/stat.h>
 
+#include <ctime>
 #include <filesystem>
 #include <sstream>
 
@@ -9,13 +10,38 @@
 #include "platform/process.h"
 
 namespace wharf::platform {
+namespace {
+
+Nanos offset_of(std::string_view wanted) {
+  std::istringstream text(start_of_proc_file("/proc/self/timens_offsets"));
+  std::string clock;
+  for (Nanos seconds = 0, nanoseconds = 0; text >> clock >> seconds >> nanoseconds;) {
+    if (clock == wanted) return seconds * second + nanoseconds;
+  }
+  return 0;
+}
+
+}  // namespace
 
 Nanos clock_offset() {
-  std::istringstream text(start_of_proc_file("/proc/self/timens_offsets"));
-  std::string clock;  // the monotonic one comes first
-  Nanos seconds = 0, nanoseconds = 0;
-  text >> clock >> seconds >> nanoseconds;
-  return seconds * second + nanoseconds;
+  return offset_of("monotonic");
+}
+
+// A child may be in another time namespace than its parent.
+Nanos uptime() {
+  static std::atomic<Nanos> offset;
+  static std::atomic<uint64_t> read_in;
+  if (const uint64_t process = fork_count(); read_in != process) {
+    offset = offset_of("boottime");
+    read_in = process;
+  }
+  timespec time{};
+  clock_gettime(CLOCK_BOOTTIME, &time);
+  return time.tv_sec * second + time.tv_nsec - offset;
+}
+
+std::string boot_id() {
+  return start_of_proc_file("/proc/sys/kernel/random/boot_id");
 }
 
 // The last id on a process's line "NSpid" is the one that it sees. The kernel escapes line ends in the program's name.

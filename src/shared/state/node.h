@@ -45,6 +45,9 @@ struct NodeState {
   Atomic<Generation> held_from;
   Atomic<uint32_t> was_compacted;  // so the last close is to leave no log. Every later record says so
 
+  // log/node_record.h. The first to date a record sets it, so containers that are told different ids still agree.
+  Atomic<uint64_t> boot;
+
   alignas(128) AtomicPair<LogPosition> digest;  // as those at the top
   Counter commit_bytes;                         // in all, roughly: each orderer adds its own
 

@@ -232,6 +232,14 @@ Nanos clock_offset() {
   return World::current().scheduler.process().clock_offset;
 }
 
+Nanos uptime() {
+  return World::current().now();
+}
+
+std::string boot_id() {
+  return "simulated";
+}
+
 std::vector<ForeignProcess> foreign_processes() {
   return {};
 }

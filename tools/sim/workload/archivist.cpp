@@ -117,18 +117,19 @@ bool Archivist::catch_up(replica::Tap& tap, Shadow& shadow, CommitNumber until) 
         world_.violate("archived commit ", commit.number, " does not fit page ", entry.page);
     }
     world_.trace("archives commit ", commit.number, " of ", entries.size(), " pages, made at ", commit.time);
-    note(shadow.last = commit, entries.empty());
+    note(shadow.last = commit);
     shadow.epoch = world_.history.epoch();
     return true;
   });
   return true;
 }
 
-void Archivist::note(const Moment& commit, bool is_empty) {
+void Archivist::note(const Moment& commit) {
   world_.count("archive.", "commits");
   if (commit.position != 0) return world_.history.acknowledge(commit.position);
   const Moment& first = in_cluster_.try_emplace(commit.number, commit).first->second;
-  if (!first.is_same_commit(commit) || first.tag != commit.tag || (first.time != commit.time && !is_empty))
+  if (!first.is_same_commit(commit) || first.tag != commit.tag || first.time != commit.time ||
+      first.uptime != commit.uptime)
     world_.violate("two hosts archive commit ", commit.number, " differently");
 }
 

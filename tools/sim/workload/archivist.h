@@ -37,7 +37,7 @@ class Archivist {
   void forget(Database& database);
   Shadow take_copy(Pager& pager, replica::Tap& tap);
   bool catch_up(replica::Tap& tap, Shadow& shadow, CommitNumber until);
-  void note(const replica::Moment& commit, bool is_empty);
+  void note(const replica::Moment& commit);
 
   World& world_;
   std::map<std::string, Shadow> shadows_;               // by the databases' paths
