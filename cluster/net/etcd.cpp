@@ -15,6 +15,7 @@ constexpr size_t reply_bytes_max = 1 << 20;
 constexpr size_t quoted_bytes_max = 200;
 constexpr std::chrono::milliseconds repeat_gap{100};
 constexpr std::chrono::seconds straggler_wait{1};
+constexpr std::chrono::seconds survey_gap{5};
 constexpr std::chrono::seconds room_test_gap{2};
 constexpr std::chrono::minutes look_up_time_max{1};
 
@@ -133,6 +134,7 @@ Etcd::Etcd(EtcdOptions options, const std::string& database)
   set(easy, CURLOPT_TIMEOUT_MS, static_cast<long>(options_.timeout.count()));
   // With HTTP/2, every repeat would share a connection that has gone dead.
   set(easy, CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
+  set(easy, CURLOPT_CA_CACHE_TIMEOUT, 0L);  // each new connection reads the authority's file as it is then
   set(easy, CURLOPT_WRITEFUNCTION, collect);
   if (!options_.authority_file.empty()) set(easy, CURLOPT_CAINFO, options_.authority_file.c_str());
   if (!options_.authority_file.empty()) set(easy, CURLOPT_CAPATH, nullptr);
@@ -177,7 +179,7 @@ Etcd::Route Etcd::route_after(const Route& route) {
 
 // A relay has no link before its first request, so that one may wait for a look-up.
 void Etcd::start(const EtcdRequest& request) {
-  const bool surveys = needs_survey_ || (revision_ == 0 && !request.change);
+  const bool surveys = needs_survey_ || (!request.change && (revision_ == 0 || Clock::now() >= survey_at_));
   const bool tests_room = !surveys && Clock::now() >= test_room_at_;
   post(transaction_for(surveys ? EtcdRequest() : request, key_, tests_room), surveys,
        transaction_.empty() ? Clock::now() + options_.timeout : Clock::now());
@@ -241,6 +243,7 @@ std::optional<EtcdAnswer> Etcd::take_answer() {
   }
   if (survey_) answer = conclude(*survey_);
   if (answer) {
+    if (!answer->stored) passage_ = {};
     attempts_.clear();
   } else if (Clock::now() >= repeat_at_) {
     repeat();
@@ -263,10 +266,19 @@ EtcdAnswer Etcd::judge(const Route& route, Reply reply) {
 EtcdAnswer Etcd::trust(const Route& route, const Reply& reply) {
   route_ = route;
   cluster_ = reply.cluster;
-  revision_ = reply.answer.stored.value().revision;
-  needs_survey_ = false;
+  const auto& [record, revision] = reply.answer.stored.value();
+  revision_ = revision;
+  needs_survey_ = record.epoch < epoch_max_ || record.sessions < sessions_max_;
+  epoch_max_ = std::max(epoch_max_, record.epoch);
+  sessions_max_ = std::max(sessions_max_, record.sessions);
   if (std::exchange(tests_room_, false)) test_room_at_ = Clock::now() + room_test_gap;
-  return reply.answer;
+  EtcdAnswer answer = reply.answer;
+  const Passage& next = reply.passage;
+  const Passage last = std::exchange(passage_, next);
+  answer.is_on_same_link = next.was_reused && next.route == last.route &&
+                           next.local_port == last.local_port && last.date >= 0 &&
+                           (next.date == last.date || next.date == last.date + 1);
+  return answer;
 }
 
 // A record beats none. Then the cluster with the most members wins, and then the newest record.
@@ -292,6 +304,7 @@ std::optional<EtcdAnswer> Etcd::conclude(Survey& survey) {
     return std::tuple(answer.stored.has_value(), answer.is_absent, sizes[each.second.cluster],
                       stored.record.epoch, stored.record.sessions, stored.revision);
   });
+  survey_at_ = most_agree ? Clock::time_point::max() : Clock::now() + survey_gap;
   if (best.answer.stored) return trust(route, best);
   route_ = route;
   if (is_absent) return best.answer;
@@ -387,12 +400,27 @@ bool Etcd::store(const Record& record, uint64_t revision) {
   return answer.changed;
 }
 
+Etcd::Passage Etcd::passage_of(const Attempt& attempt) {
+  CURL* easy = attempt.easy.get();
+  Passage passage{.route = attempt.route};
+  long connections_made = 0;
+  curl_header* date = nullptr;
+  if (curl_easy_getinfo(easy, CURLINFO_LOCAL_PORT, &passage.local_port) != CURLE_OK ||
+      curl_easy_getinfo(easy, CURLINFO_NUM_CONNECTS, &connections_made) != CURLE_OK ||
+      curl_easy_header(easy, "Date", 0, CURLH_HEADER, -1, &date) != CURLHE_OK)
+    return {};
+  passage.was_reused = connections_made == 0;
+  passage.date = curl_getdate(date->value, nullptr);
+  return passage;
+}
+
 Etcd::Reply Etcd::reply_to(const Attempt& attempt, CURLcode result) const {
   std::string cause;
   try {
     if (result != CURLE_OK) throw Refused(curl_easy_strerror(result));
     const Json json = Json::parse(attempt.reply);
-    return {parse_answer(json, key_), json.value(Json::json_pointer("/header/cluster_id"), "")};
+    return {parse_answer(json, key_), json.value(Json::json_pointer("/header/cluster_id"), ""),
+            passage_of(attempt)};
   } catch (const Refused& refused) {
     cause = refused.what();
   } catch (const Json::exception&) {

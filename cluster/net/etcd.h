@@ -37,6 +37,7 @@ class Etcd {
   //
   // A member that was rebuilt may be a cluster of its own, with no record or an old one. So the first read is a survey, which
   // asks every member. So is the request after an answer that does not fit the earlier ones, and it then changes nothing.
+  // Surveys go on for as long as they find only an outdated record, and now and then while most members do not answer.
   void start(const EtcdRequest& request);
   std::optional<EtcdAnswer> take_answer();
   bool is_asking() const { return !attempts_.empty(); }
@@ -63,9 +64,18 @@ class Etcd {
     auto operator<=>(const Route&) const = default;  // NOLINT(modernize-use-nullptr)
   };
 
+  // The connection that an answer came on.
+  struct Passage {
+    Route route;
+    long local_port = 0;
+    bool was_reused = false;
+    time_t date = -1;  // by etcd's clock, in whole seconds
+  };
+
   struct Reply {
     EtcdAnswer answer;
     std::string cluster;  // etcd's id for its own
+    Passage passage;
   };
 
   // One sending of the request.
@@ -99,6 +109,7 @@ class Etcd {
   EtcdAnswer ask_each();
   bool store(const Record& record, uint64_t revision);
   Reply reply_to(const Attempt& attempt, CURLcode result) const;
+  static Passage passage_of(const Attempt& attempt);
   EtcdAnswer judge(const Route& route, Reply reply);
   EtcdAnswer trust(const Route& route, const Reply& reply);
   std::optional<EtcdAnswer> conclude(Survey& survey);
@@ -110,7 +121,11 @@ class Etcd {
   Route route_;                 // which is asked first
   std::string cluster_;         // of the last record that was trusted
   uint64_t revision_ = 0;       // likewise
+  Passage passage_;             // likewise, unless a request has failed since
+  uint64_t epoch_max_ = 0;      // of all those records
+  uint64_t sessions_max_ = 0;
   bool needs_survey_ = false;
+  Clock::time_point survey_at_ = Clock::time_point::max();
   bool tests_room_ = false;  // the request fails if etcd could store no change
   Clock::time_point test_room_at_;
   std::optional<Survey> survey_;  // if the request is one

@@ -28,7 +28,7 @@ auto fields(Value& v) {
   if constexpr (Is<Value, CopyCursor>) return std::tie(v.point, v.offset);
   if constexpr (Is<Value, CopyWish>) return std::tie(v.at, v.basis);
   if constexpr (Is<Value, CopyPart>) return std::tie(v.at, v.bytes, v.is_last);
-  if constexpr (Is<Value, Stance>) return std::tie(v.session, v.promise, v.restless);
+  if constexpr (Is<Value, Stance>) return std::tie(v.session, v.promise, v.restless, v.is_empty);
   if constexpr (Is<Value, Pulse>) return std::tie(v.beat, v.echo, v.wants_echo, v.stance);
   if constexpr (Is<Value, Append>)
     return std::tie(v.epoch, v.round, v.after, v.commits, v.kept, v.confirmed, v.last, v.read_ticket,
@@ -40,6 +40,7 @@ auto fields(Value& v) {
   if constexpr (Is<Value, Commission>) return std::tie(v.session, v.first, v.voters, v.proven, v.awaited);
   if constexpr (Is<Value, Condition>) return std::tie(v.mode, v.disk_fails, v.weaknesses);
   if constexpr (Is<Value, Capacity>) return std::tie(v.pages);
+  if constexpr (Is<Value, Ping>) return std::tie(v.beat, v.echo, v.is_busy);
   if constexpr (Is<Value, WantPages>) return std::tie(v.pages);
   if constexpr (Is<Value, Refusal>) return std::tie(v.cause, v.has_parted);
 }

@@ -35,10 +35,6 @@ Descriptor make_bell() {
 
 }  // namespace
 
-Time steady_now() {
-  return std::chrono::duration_cast<Time>(std::chrono::steady_clock::now().time_since_epoch());
-}
-
 std::string printable(std::string line) {
   line.resize(std::min(line.size(), line_bytes_max));
   std::ranges::replace_if(
@@ -55,7 +51,7 @@ Relay::Relay(RelayOptions options, Engine& engine)
   std::signal(SIGPIPE, SIG_IGN);
   if (options_.etcd.endpoints.empty()) {
     participant_ = &fixed_.emplace(options_.name, options_.settings, engine);
-    carry_out(participant_->step(steady_now()));  // so that its first greeting has its role
+    carry_out(participant_->step(protocol_now()));  // so that its first greeting has its role
   } else {
     use_etcd(options_.etcd, options_.settings);
   }
@@ -90,19 +86,19 @@ void Relay::use_etcd(EtcdOptions etcd, const Settings& settings) {
 void Relay::turn(std::unique_lock<std::mutex>* lock, const StayAwake& stay_awake) {
   wait(lock, stay_awake);
   if (const auto answer = etcd_ ? etcd_->take_answer() : std::nullopt)
-    elected_.value().receive(*answer, steady_now());
+    elected_.value().receive(*answer, protocol_now());
   accept();
   dial_peers();
   for (Link& link : links_) attempt(link, [&] { read(link); });
-  carry_out(participant_->step(steady_now()));
+  carry_out(participant_->step(protocol_now()));
   links_.remove_if([](const Link& link) { return link.is_closed; });
 }
 
 // It adds and removes no link, and asks etcd only if no request is under way. So the wait's own data stays as it is.
 void Relay::step() {
-  const Output output = participant_->step(steady_now());
+  const Output output = participant_->step(protocol_now());
   carry_out(output);
-  const auto needs_loop = [](const Link& link) { return link.is_closed || link.connection.awaits_room(); };
+  const auto needs_loop = [](const Link& link) { return link.is_closed || link.connection->awaits_room(); };
   if (output.etcd || output.step_within || std::ranges::any_of(links_, needs_loop)) ring();
 }
 
@@ -117,7 +113,7 @@ void Relay::share(Condition own) {
   if (condition_.disk_fails) hints.failing_disks.insert(options_.name);
   for (Link& link : links_) {
     if (!link.has_greeted || link.is_closed) continue;
-    if (is_news) link.connection.send(condition_);
+    if (is_news) link.connection->send(condition_);
     if (link.condition && link.condition->disk_fails) hints.failing_disks.insert(link.peer);
   }
   if (elected_) elected_->take_hints(std::move(hints));
@@ -126,7 +122,7 @@ void Relay::share(Condition own) {
 void Relay::share(Capacity own) {
   if (std::exchange(capacity_, own) == own) return;
   for (Link& link : links_) {
-    if (link.has_greeted && !link.is_closed) link.connection.send(own);
+    if (link.has_greeted && !link.is_closed) link.connection->send(own);
   }
 }
 
@@ -161,8 +157,8 @@ void Relay::wait(std::unique_lock<std::mutex>* lock, const StayAwake& stay_awake
   std::vector<pollfd> waits{{bell_.number(), POLLIN, 0}, {listener_ ? listener_->number() : -1, POLLIN, 0}};
   if (steady_now() < accept_at_) waits.back().events = 0;
   for (const Link& link : links_) {
-    waits.push_back({link.connection.stream().descriptor(), POLLIN, 0});
-    if (link.connection.awaits_room()) waits.back().events |= POLLOUT;
+    waits.push_back({link.connection->descriptor(), POLLIN, 0});
+    if (link.connection->awaits_room()) waits.back().events |= POLLOUT;
   }
   wait_for(waits, lock, stay_awake);
 
@@ -171,12 +167,14 @@ void Relay::wait(std::unique_lock<std::mutex>* lock, const StayAwake& stay_awake
   if (found++->revents != 0 && eventfd_read(bell_.number(), &rings) != 0)
     refuse_with_errno("read the relay's bell");
   has_callers_ = found++->revents != 0;
-  for (Link& link : links_) link.is_ready = found++->revents != 0 || link.has_more;
+  for (Link& link : links_)
+    link.is_ready = found++->revents != 0 || link.has_more || link.connection->has_queued();
 }
 
 void Relay::wait_for(std::span<pollfd> waits, std::unique_lock<std::mutex>* lock,
                      const StayAwake& stay_awake) {
-  const bool is_busy = std::ranges::any_of(links_, &Link::has_more);
+  const bool is_busy = std::ranges::any_of(
+      links_, [](const Link& link) { return link.has_more || link.connection->has_queued(); });
   const Time tick = is_busy ? Time() : step_within_.value_or(options_.settings.tick());
   const auto milliseconds = static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(tick).count());
   const bool asks_etcd = etcd_ && etcd_->is_asking();
@@ -266,8 +264,9 @@ void Relay::add_link(Descriptor socket, const Name& peer, const std::string& add
                     .epoch = fixed_ ? engine_.last().epoch : 0};
   for (const std::string& url : options_.etcd.endpoints)
     greeting.etcd += (greeting.etcd.empty() ? "" : ",") + url;
-  links_.push_back({Connection(tls_, std::move(socket), greeting), peer, address, !peer.empty(), steady_now(),
-                    leads_alone() && !peer.empty()});
+  const auto connection = std::make_shared<SharedConnection>(tls_, std::move(socket), greeting);
+  keeper_.keep(connection);
+  links_.push_back({connection, peer, address, !peer.empty(), steady_now(), leads_alone() && !peer.empty()});
 }
 
 void Relay::read(Link& link) {
@@ -275,16 +274,15 @@ void Relay::read(Link& link) {
     throw Refused("it did not greet in time");
   if (!link.is_ready) return;
   if (!link.has_greeted) {
-    const auto theirs = link.connection.greet();
+    const auto theirs = link.connection->greet();
     if (theirs) admit(link, *theirs);
     if (!link.has_greeted) return;
   }
   // A standby that is catching up answers between messages, so that the primary goes on sending meanwhile.
   link.has_more = false;
-  const uint64_t arrived_before = link.connection.stream().bytes_arrived();
   for (const Time until = steady_now() + read_time_max; !link.has_more;
        link.has_more = steady_now() > until) {
-    const auto message = link.connection.receive();
+    const auto message = link.connection->receive();
     if (!message) break;
     if (const auto* refusal = std::get_if<Refusal>(&*message)) link.refusal = refusal->cause;
     if (std::holds_alternative<Append>(*message)) link.refusal.clear();
@@ -293,12 +291,26 @@ void Relay::read(Link& link) {
     } else if (const auto* capacity = std::get_if<Capacity>(&*message)) {
       capacities_[link.peer] = *capacity;
     } else {
-      participant_->receive(link.peer, *message, steady_now());
+      participant_->receive(link.peer, *message, protocol_now());
     }
   }
-  if (link.connection.stream().bytes_arrived() == arrived_before) return;
-  link.heard_at = steady_now();
+  pass_round_trips(link);
+  if (!link.connection->take_sign_of_work()) return;
+  link.heard_at = protocol_now();
   participant_->hear(link.peer, link.heard_at);
+}
+
+// The state machine must know what has kept its links open before it sees how late it is.
+Time Relay::protocol_now() {
+  if (keeper_.take_news()) {
+    for (Link& link : links_) pass_round_trips(link);
+  }
+  return steady_now();
+}
+
+void Relay::pass_round_trips(Link& link) {
+  if (!link.has_greeted || link.is_closed) return;
+  for (const Time time : link.connection->take_round_trips()) participant_->note_round_trip(link.peer, time);
 }
 
 // Where it says no without a cause, our greeting has told the peer why.
@@ -337,16 +349,16 @@ void Relay::admit(Link& link, const Greeting& theirs) {
     if (link.was_dialled) return close(link);  // one primary under two addresses
     const std::string cause =
         "the relay at " + earlier->address + " already has the name '" + theirs.from + "'; use --name";
-    link.connection.send(Refusal{cause});
-    link.connection.flush();
+    link.connection->send(Refusal{cause});
+    link.connection->flush();
     throw Refused(cause);
   }
   if (earlier != nullptr) close(*earlier);
   link.peer = theirs.from;
   link.has_greeted = true;
   link.heard_at = steady_now();
-  link.connection.send(condition_);
-  if (capacity_) link.connection.send(*capacity_);
+  link.connection->send(condition_);
+  if (capacity_) link.connection->send(*capacity_);
   failures_.erase(link.address);
   participant_->connected(link.peer, steady_now());
 }
@@ -356,14 +368,14 @@ void Relay::carry_out(const Output& output) {
   for (const auto& each : output.messages) {
     Link* link = link_to(each.first);
     if (link == nullptr) continue;
-    attempt(*link, [&] { link->connection.send(each.second); });
+    attempt(*link, [&] { link->connection->send(each.second); });
     const auto* refusal = std::get_if<Refusal>(&each.second);
     if (refusal == nullptr || !output.hang_ups.contains(each.first)) continue;
     shunned_until_[each.first] = steady_now() + shun_time;
     failures_[link->address] = printable(refusal->cause);
   }
   for (Link& link : links_) {
-    if (link.has_greeted) attempt(link, [&] { link.connection.flush(); });
+    if (link.has_greeted) attempt(link, [&] { link.connection->flush(); });
   }
   for (const Name& peer : output.hang_ups) {
     if (Link* link = link_to(peer)) close(*link);

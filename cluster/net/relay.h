@@ -6,16 +6,14 @@
 #include <list>
 #include <mutex>
 
-#include "net/connection.h"
 #include "net/dialer.h"
 #include "net/etcd.h"
+#include "net/link_keeper.h"
 #include "protocol/fixed_node.h"
 #include "protocol/node.h"
 #include "protocol/spare.h"
 
 namespace wharf::cluster {
-
-Time steady_now();
 
 struct RelayOptions {
   Name name;
@@ -87,7 +85,7 @@ class Relay {
 
  private:
   struct Link {
-    Connection connection;
+    std::shared_ptr<SharedConnection> connection;
     Name peer;            // empty until a stranger has greeted
     std::string address;  // the one that was dialled, or else the one in its greeting
     bool was_dialled;
@@ -112,6 +110,8 @@ class Relay {
   void dial(const Name& peer, const std::string& address);
   void add_link(Descriptor socket, const Name& peer, const std::string& address);
   void read(Link& link);
+  Time protocol_now();
+  void pass_round_trips(Link& link);
   bool is_of_our_kind(const Link& link, const Greeting& theirs);
   void admit(Link& link, const Greeting& theirs);
   void carry_out(const Output& output);
@@ -152,6 +152,7 @@ class Relay {
   std::optional<Time> met_other_version_at_;
   std::set<std::string> logged_;  // lately, and so not again
   Time forget_logged_at_{};
+  LinkKeeper keeper_{options_.settings.heartbeat};
 };
 
 // A line may quote a peer, who must not be able to flood a log or to steer a terminal.

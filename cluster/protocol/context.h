@@ -43,6 +43,8 @@ struct EtcdAnswer {
   bool changed = false;
   std::string failure;     // why there is no record
   bool is_absent = false;  // etcd says that it has none
+  // It came on the connection of the answer before, and within 2 s of that by etcd's own clock. A restored machine gets no such answer.
+  bool is_on_same_link = false;
 };
 
 // The host sends the messages first, and then closes the links.

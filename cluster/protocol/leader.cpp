@@ -14,7 +14,8 @@ Leader::Leader(const Context& context, const Point& first, Names voters)
       voters_(std::move(voters)),
       first_(first),
       began_at_(context.now),
-      healthy_at_(context.now) {}
+      healthy_at_(context.now),
+      stepped_at_(context.now) {}
 
 void Leader::receive(const Context& context, const Name& from, const Ack& ack, Links& links) {
   Standby& standby = standbys_[from];
@@ -70,6 +71,7 @@ void Leader::was_refused(const Context& context, const Name& by) {
 }
 
 void Leader::step(const Context& context, const Links& links, bool is_recorded) {
+  discount_pause(context);
   prove_own_syncs(context);
   is_open_ = is_open_ || (is_recorded && quorum_has_first(context));
   await_round(reads_, context.engine.read_ticket());
@@ -100,6 +102,11 @@ uint64_t Leader::synced_by(const Name& standby) const {
   return found == standbys_.end() ? 0 : found->second.ack.value_or(Ack()).synced;
 }
 
+bool Leader::sends_copy_to(const Name& standby, const Engine& engine) const {
+  const auto found = standbys_.find(standby);
+  return found != standbys_.end() && found->second.ack && found->second.sent.number < engine.kept().number;
+}
+
 void Leader::describe(const Engine& engine, Status& status) const {
   status.role = is_open_ ? Role::primary : Role::opening;
   auto& found = status.standbys;
@@ -107,7 +114,7 @@ void Leader::describe(const Engine& engine, Status& status) const {
     if (standby.has_parted) found[name] = {.has_parted = true};
     if (standby.ack)
       found[name] = {.synced = standby.ack->synced,
-                     .needs_copy = standby.sent.number < engine.kept().number,
+                     .needs_copy = sends_copy_to(name, engine),
                      .is_ready = standby.is_fit};
   }
 }
@@ -176,6 +183,16 @@ void Leader::release_reads(const Context& context) {
   reads_.reach(round);
   context.engine.release_reads(reads_.released());
   for (auto& [name, standby] : standbys_) standby.reads.reach(round);
+}
+
+// Time in which this process did not run shows nothing of its disk or its voters. If it was replaced meanwhile, etcd says so.
+void Leader::discount_pause(const Context& context) {
+  const Time pause = context.now - std::exchange(stepped_at_, context.now);
+  if (pause <= context.settings.silence) return;
+  const auto put_off = [&](Time& time) { time = std::min(time + pause, context.now); };
+  put_off(healthy_at_);
+  put_off(began_at_);
+  for (auto& [name, time] : ready_at_) put_off(time);
 }
 
 void Leader::check_health(const Context& context) {

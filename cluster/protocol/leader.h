@@ -39,6 +39,7 @@ class Leader {
   // For how long it has not been ready.
   Time absence_of(const Context& context, const Name& name) const;
   uint64_t synced_by(const Name& standby) const;
+  bool sends_copy_to(const Name& standby, const Engine& engine) const;
   void describe(const Engine& engine, Status& status) const;
 
  private:
@@ -82,6 +83,7 @@ class Leader {
   const Ack* recent_ack(const Context& context, const Name& name) const;
   void await_round(ReadQueue& reads, uint64_t ticket);
   void release_reads(const Context& context);
+  void discount_pause(const Context& context);
   void check_health(const Context& context);
   void stream(const Context& context, const Name& name, Standby& standby);
   void send_copy(const Context& context, const Name& name, Standby& standby) const;
@@ -99,6 +101,7 @@ class Leader {
   ReadQueue own_syncs_;  // whose tickets are the numbers of commits
   Time began_at_;
   Time healthy_at_;
+  Time stepped_at_;
   uint64_t durable_seen_ = 0;
   std::map<Name, Time> ready_at_;
 };

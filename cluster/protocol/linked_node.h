@@ -10,6 +10,9 @@ class LinkedNode : public Participant {
  public:
   void disconnected(const Name& peer) final;
   void receive(const Name& peer, const Message& message, Time now) override;
+  void note_round_trip(const Name& peer, Time time) final {
+    links_.note_round_trip(peer, time, settings_.link_timeout);
+  }
 
  protected:
   LinkedNode(Name name, const Settings& settings, Engine& engine)

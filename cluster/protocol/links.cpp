@@ -42,8 +42,27 @@ bool Links::is_pulse_overdue(const Context& context, const Name& peer) const {
 
 void Links::keep_alive(const Context& context, const Name& peer) {
   Link& link = links_.at(peer);
-  if (context.now - link.echoed_at < context.settings.link_timeout)
+  if (context.now - last_round_trip(peer) < context.settings.link_timeout)
     link.heard_at = link.echoed_at = context.now;
+}
+
+void Links::note_round_trip(const Name& peer, Time time, Time timeout) {
+  if (!is_open(peer) || time - last_round_trip(peer) >= timeout) return;
+  Link& link = links_.at(peer);
+  if (link.session == newest_session(host_of(peer))) link.kept_at = std::max(link.kept_at, time);
+}
+
+// A new connection counts as opened only now, since it may have been made at any time after the request.
+void Links::hear_etcd(const Context& context, uint64_t asked_at_beat, bool is_on_same_link) {
+  if (is_on_same_link && trusts_etcd(context)) proven_ = std::max(proven_, asked_at_beat);
+  if (!is_on_same_link || !etcd_ || context.now - etcd_->answered_at >= context.settings.link_timeout)
+    etcd_ = {.opened = ++beat_};
+  etcd_->answered_at = context.now;
+}
+
+bool Links::trusts_etcd(const Context& context) const {
+  return etcd_ && is_proven(etcd_->opened) &&
+         context.now - etcd_->answered_at < context.settings.link_timeout;
 }
 
 bool Links::trusts_any() const {

@@ -13,6 +13,7 @@ struct Stance {
   uint64_t session = 0;  // 0 until it trusts this link
   uint64_t promise = 0;
   bool restless = false;  // it has waited long enough for a primary
+  bool is_empty = false;  // it needs a copy before it could vote
 
   bool operator==(const Stance&) const = default;
 };
@@ -119,8 +120,17 @@ struct Capacity {
   bool operator==(const Capacity&) const = default;
 };
 
-using Message =
-    std::variant<Pulse, Append, Ack, WantCopy, Copy, Refusal, Commission, WantPages, Condition, Capacity>;
+// What both ends of a link say while the loop of either is busy (net/link_keeper.h). No state machine sees it.
+struct Ping {
+  uint64_t beat = 0;
+  uint64_t echo = 0;
+  bool is_busy = false;  // and so it wants an answer
+
+  bool operator==(const Ping&) const = default;
+};
+
+using Message = std::variant<Pulse, Append, Ack, WantCopy, Copy, Refusal, Commission, WantPages, Condition,
+                             Capacity, Ping>;
 
 // A spare goes by its host's name and an ending that no member's can have.
 inline Name spare_of(const Name& host) {

@@ -32,7 +32,8 @@ void Node::hear(const Name& peer, Time now) {
 void Node::receive(const EtcdAnswer& answer, Time now) {
   const Context context = context_at(now);
   awaits_etcd_ = false;
-  const uint64_t asked_at_beat = std::exchange(session_asked_at_beat_, 0);
+  const bool asked_for_session = std::exchange(asks_for_session_, false);
+  links_.hear_etcd(context, asked_at_beat_, answer.is_on_same_link);
   const auto is_older = [&](const Record& found) {
     return found.epoch < record().epoch || found.sessions < record().sessions;
   };
@@ -44,7 +45,7 @@ void Node::receive(const EtcdAnswer& answer, Time now) {
   }
   if (std::exchange(etcd_has_failed_, false)) complaint_.clear();
   learn(context, *answer.stored);
-  if (answer.changed && asked_at_beat != 0) begin_session(context, asked_at_beat);
+  if (answer.changed && asked_for_session) begin_session(context, asked_at_beat_);
 }
 
 Output Node::step(Time now) {
@@ -61,11 +62,12 @@ Output Node::step(Time now) {
   if (auto& follower = session_.spare_follower)
     follower->step(context, session_.sure, now - follower->heard_at() < 2 * settings_.heartbeat);
   ask_etcd(context);
+  check_invariants();
 
   // Pulses go first, since a peer ignores the rest until one has told it of this session.
   auto& messages = output_.messages;
   const auto others = std::ssize(messages);
-  links_.send_pulses(context, {session_.id, session_.promise, is_restless(now)});
+  links_.send_pulses(context, {session_.id, session_.promise, is_restless(now), !has_history_});
   std::rotate(messages.begin(), messages.begin() + others, messages.end());
   return std::exchange(output_, {});
 }
@@ -113,6 +115,7 @@ void Node::dispatch(const Context& context, const Name& peer, const Message& mes
     follow(context, peer, *append);
   } else if (const auto* copy = std::get_if<Copy>(&message)) {
     if (follower && copy->epoch == session_.promise) follower->receive(context, copy->part);
+    check_history(context);  // before it hears of any election that began while it installed that copy
   } else if (const auto* ack = std::get_if<Ack>(&message)) {
     if (leader && ack->epoch == session_.promise) leader->receive(context, peer, *ack, links_);
   } else if (const auto* want = std::get_if<WantCopy>(&message)) {
@@ -190,7 +193,7 @@ void Node::check_links(const Context& context) {
   if (session_.id == 0) return;
   if (is_only_voter()) return links_.trust_all();
   auto& since = session_.unlinked_since;
-  if (links_.trusts_any()) return since.reset();
+  if (links_.trusts_any() || links_.trusts_etcd(context)) return since.reset();
   // Its spare's links may have outlasted a pause, and can then prove the new ones. A new session would need etcd.
   if (!since) since = context.now;
   const bool has_spare = session_.leader && session_.leader->is_open() && spares_beat_ != 0;
@@ -303,11 +306,11 @@ Time Node::patience() const {
   return settings_.silence * (1 << std::min(unopened, patience_doublings_max));
 }
 
-// A member that is no voter so offers to become one. An empty one must not: with one more lost disk, nobody could be elected.
+// A member that is no voter so offers to become one.
 bool Node::is_restless(Time now) const {
   if (session_.id == 0 || session_.leader) return false;
   const bool has_waited = now - session_.calm_at >= patience();
-  return record().voters.contains(name_) ? has_waited : has_history_ && (has_waited || !session_.follower);
+  return record().voters.contains(name_) ? has_waited : has_waited || !session_.follower;
 }
 
 }  // namespace wharf::cluster

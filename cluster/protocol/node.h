@@ -80,12 +80,18 @@ class Node final : public LinkedNode {
   std::optional<Record> propose_session(const Context& context);
   std::optional<Record> propose_as_leader(const Context& context, const Leader& leader) const;
   std::optional<Record> propose_as_voter(const Context& context) const;
-  bool may_report() const;
-  Names reached() const;
-  std::optional<Names> with_majority(Names voters, const Names& present) const;
+  bool wants_to_step_down(const Context& context, const Leader& leader) const;
+  bool may_report(Time now) const;
+  Names reached(Time now, Time within) const;
+  enum class Empty { left_out, counted };
+  std::optional<Names> with_majority(Names voters, const Names& present, Empty empty) const;
   bool has_forked() const;
   bool may_take_office(Time now) const;
   bool wants_new_epoch(Time now) const;
+
+  // In invariants.cpp. They throw BrokenInvariant.
+  void check_invariants() const;
+  void check_change(const Record& next) const;
 
   Session session_;
   Hints hints_;
@@ -98,8 +104,9 @@ class Node final : public LinkedNode {
 
   StoredRecord stored_;
   bool awaits_etcd_ = false;
-  bool etcd_has_failed_ = false;        // the last time that it was asked
-  uint64_t session_asked_at_beat_ = 0;  // if the request under way begins a session
+  bool etcd_has_failed_ = false;  // the last time that it was asked
+  uint64_t asked_at_beat_ = 0;    // the last before the request under way
+  bool asks_for_session_ = false;
   Time etcd_retry_at_{};
   Time etcd_poll_at_{};
   std::string complaint_;  // the last, which is not repeated

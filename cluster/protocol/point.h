@@ -62,6 +62,11 @@ struct Refused : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// A bug in the protocol's own code.
+struct BrokenInvariant : std::logic_error {
+  using std::logic_error::logic_error;
+};
+
 // A standby has confirmed a commit that the primary lacks.
 struct Parted : Refused {
   explicit Parted(const Point& point)

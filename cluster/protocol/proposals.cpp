@@ -28,6 +28,7 @@ void Node::ask_etcd(const Context& context) {
 
   output_.etcd = {std::move(change), stored_.revision};
   awaits_etcd_ = true;
+  asked_at_beat_ = links_.last_beat();
   const bool election_is_young = status().role == Role::electing && !is_restless(context.now);
   etcd_poll_at_ = context.now + (election_is_young ? settings_.tick() : settings_.etcd_poll);
 }
@@ -44,7 +45,8 @@ std::optional<Record> Node::propose_session(const Context& context) {
     return std::nullopt;
   }
   if (links_.peers().empty() && !is_only_voter()) return std::nullopt;
-  session_asked_at_beat_ = links_.mark();
+  links_.mark();
+  asks_for_session_ = true;
   return changed(record(), [&](Record& next) { next.begin_session(name_); });
 }
 
@@ -52,7 +54,7 @@ std::optional<Record> Node::propose_as_leader(const Context& context, const Lead
   if (record().opened != leader.first() && leader.quorum_has_first(context))
     return changed(record(), [&](Record& next) { next.open(leader.first()); });
   // It leads on until etcd agrees, since nobody could replace it before that.
-  if (context.now - leader.healthy_at() > 2 * patience() && !is_only_voter()) return with_new_epoch(record());
+  if (wants_to_step_down(context, leader)) return with_new_epoch(record());
   if (!leader.is_open()) return std::nullopt;
 
   const auto has_left = [&](const auto& each) {
@@ -73,9 +75,28 @@ std::optional<Record> Node::propose_as_leader(const Context& context, const Lead
   });
 }
 
+// One that has too few voters to open its epoch stays while it brings other members up to date, and then has them elected.
+bool Node::wants_to_step_down(const Context& context, const Leader& leader) const {
+  if (is_only_voter()) return false;
+  const Time unwell = context.now - leader.healthy_at();
+  const Names answering = reached(context.now, settings_.silence);
+  const auto answers = [&](const Name& name) { return answering.contains(name); };
+  if (leader.is_open() || most_of(leader.voters(), answers)) return unwell > 2 * patience();
+
+  Names all = leader.voters();
+  bool sends_copy = false;
+  for (const auto& [name, member] : record().members) {
+    if (member.duty != Duty::vote || leader.voters().contains(name)) continue;
+    if (leader.is_ready(context, name)) all.insert(name);
+    sends_copy |= leader.sends_copy_to(name, *engine_);
+  }
+  if (most_of(all, answers)) return unwell > settings_.silence;
+  return !sends_copy && unwell > 2 * patience();
+}
+
 std::optional<Record> Node::propose_as_voter(const Context& context) const {
   if (!record().voters.contains(name_) || !is_whole()) return std::nullopt;
-  if (may_report())
+  if (may_report(context.now))
     return changed(record(), [&](Record& next) { next.reports[name_] = {engine_->last(), session_.sure}; });
   if (record().reports.contains(name_) && has_forked()) {
     Record withdrawn = record();
@@ -83,14 +104,12 @@ std::optional<Record> Node::propose_as_voter(const Context& context) const {
     withdrawn.members.at(name_).vouched = false;
     if (withdrawn != record()) return withdrawn;
   } else if (may_take_office(context.now)) {
-    Names answering = reached();  // the link to a dead primary may not have timed out yet
-    std::erase_if(answering, [&](const Name& name) {
-      return name != name_ && context.now - links_.last_round_trip(name) > settings_.silence;
-    });
+    // The link to a dead primary may not have timed out yet.
+    const Names answering = reached(context.now, settings_.silence);
     return changed(record(), [&](Record& next) {
       next.name_primary(name_);
       if (most_of(next.next_voters, [&](const Name& name) { return answering.contains(name); })) return;
-      next.next_voters = with_majority(next.voters, answering).value_or(next.next_voters);
+      next.next_voters = with_majority(next.voters, answering, Empty::left_out).value_or(next.next_voters);
     });
   }
   if (!wants_new_epoch(context.now)) return std::nullopt;
@@ -100,28 +119,31 @@ std::optional<Record> Node::propose_as_voter(const Context& context) const {
   return next;
 }
 
-bool Node::may_report() const {
+bool Node::may_report(Time now) const {
   if (!record().primary.empty() || record().reports.contains(name_)) return false;
   if (engine_->durable() < engine_->last().number) return false;
   // A node on the small side of a partition could win every election, and open none.
-  return with_majority(record().voters, reached()).has_value();
+  return with_majority(record().voters, reached(now, settings_.link_timeout), Empty::counted).has_value();
 }
 
-Names Node::reached() const {
+// This node, and the members whose state machines have answered it within that time.
+Names Node::reached(Time now, Time within) const {
   Names names{name_};
   for (const auto& [name, member] : record().members) {
-    if (links_.is_usable(name)) names.insert(name);
+    if (links_.is_usable(name) && now - links_.last_answer(name) <= within) names.insert(name);
   }
   return names;
 }
 
 // Those voters, if most are among `present`. Failing that, they and the present members that offer to vote, if that makes it so.
-std::optional<Names> Node::with_majority(Names voters, const Names& present) const {
+// An empty one must get its copy before it votes: with one more lost disk, nobody could be elected.
+std::optional<Names> Node::with_majority(Names voters, const Names& present, Empty empty) const {
   const auto is_present = [&](const Name& name) { return present.contains(name); };
   if (most_of(voters, is_present)) return voters;
   for (const Name& name : present) {
-    if (record().members.at(name).duty == Duty::vote && name != name_ && links_.stance_of(name).restless)
-      voters.insert(name);
+    if (name == name_ || record().members.at(name).duty != Duty::vote) continue;
+    const Stance& stance = links_.stance_of(name);
+    if (stance.restless && (!stance.is_empty || empty == Empty::counted)) voters.insert(name);
   }
   return most_of(voters, is_present) ? std::optional(voters) : std::nullopt;
 }
@@ -150,12 +172,12 @@ bool Node::wants_new_epoch(Time now) const {
   if (record().primary == name_) return true;  // in an earlier session
   // An election that only lacks reports would gain nothing from starting again.
   if (!is_restless(now) || (record().primary.empty() && record().winners().empty())) return false;
-  Names restless = reached();
+  Names restless = reached(now, settings_.link_timeout);
   std::erase_if(restless, [&](const Name& name) {
     return name != name_ &&
            (!links_.stance_of(name).restless || links_.stance_of(name).promise != session_.promise);
   });
-  return with_majority(record().voters, restless).has_value();
+  return with_majority(record().voters, restless, Empty::counted).has_value();
 }
 
 }  // namespace wharf::cluster

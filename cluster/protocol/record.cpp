@@ -27,6 +27,7 @@ void check_another_may_vote(const Record& record, const Name& name) {
 
 // The reports of all the voters include a whole quorum, of which somebody has not forgotten. Failing that, the sure
 // ones count if the other voters are no quorum. So of two voters one is enough, and of four, two.
+// The last primary is enough if it is sure, since it synced each commit before that was confirmed.
 Names counted_reports(const Record& record) {
   Names all;
   Names sure;
@@ -39,6 +40,8 @@ Names counted_reports(const Record& record) {
   const size_t majority = majority_of(record.voters.size());
   if (all == record.voters && empty < majority) return all;
   if (record.voters.size() - sure.size() < majority) return sure;
+  if (const auto last = record.reports.find(record.opener); last != record.reports.end() && last->second.sure)
+    return sure;
   return {};
 }
 

@@ -27,6 +27,9 @@ class Spare final : public Participant {
   void disconnected(const Name& peer) override;
   void receive(const Name& peer, const Message& message, Time now) override;
   void hear(const Name& /*peer*/, Time /*now*/) override {}
+  void note_round_trip(const Name& peer, Time time) override {
+    links_.note_round_trip(peer, time, settings_.link_timeout);
+  }
   [[nodiscard]] Output step(Time now) override;
 
   Status status() const override;

@@ -3,6 +3,7 @@
 #include <netdb.h>
 
 #include <atomic>
+#include <filesystem>
 #include <thread>
 
 #include "etcd_server.h"
@@ -162,6 +163,52 @@ TEST(Etcd, AMemberThatIsBehindAndAloneIsPassedOver) {
   EXPECT_TRUE(Etcd(options, "yard").read().record == later);
   Etcd relays(options, "yard");
   EXPECT_TRUE(answer_to(relays, {}).stored.value().record == later);
+}
+
+TEST(Etcd, ARelayLeavesAnOutdatedMemberOnceTheOthersAnswerAgain) {
+  EtcdServer behind, current;
+  Record later = founded();
+  later.raise_epoch();
+  Etcd(behind.options(), "yard").create(founded());
+  Etcd(current.options(), "yard").create(later);
+  EtcdOptions options = behind.options();
+  options.endpoints.insert(options.endpoints.end(), 2, current.options().endpoints.front());
+  Etcd running(options, "yard"), started_meanwhile(options, "yard");
+  const auto await_record = [](Etcd& etcd, const Record& record) {
+    await("a record", [&] { return answer_to(etcd, {}).stored.value_or(StoredRecord()).record == record; });
+  };
+  await_record(running, later);
+  current.kill();
+  for (Etcd* etcd : {&running, &started_meanwhile}) await_record(*etcd, founded());
+  current.start();
+  for (Etcd* etcd : {&running, &started_meanwhile}) await_record(*etcd, later);
+}
+
+TEST(Etcd, ANewConnectionUsesTheAuthorityThatTheFileHasThen) {
+  const Certificate certificate, other;
+  const EtcdServer server(&certificate);
+  Etcd(server.options(), "yard").create(founded());
+  EtcdOptions options = server.options();
+  options.authority_file = other.file();
+  Etcd etcd(options, "yard");
+  EXPECT_THAT(answer_to(etcd, {}).failure, HasSubstr("SSL"));
+  std::filesystem::copy(certificate.file(), other.file(), std::filesystem::copy_options::overwrite_existing);
+  EXPECT_EQ(answer_to(etcd, {}).failure, "");
+}
+
+// A machine that is restored believes that no time has passed, and that its connection is sound.
+TEST(Etcd, ALinkEndsWithItsConnectionOrAfterASilence) {
+  EtcdServer server;
+  Etcd etcd(server.options(), "yard");
+  etcd.create(founded());
+  const auto is_on_same_link = [&] { return answer_to(etcd, {}).is_on_same_link; };
+  await("a link", is_on_same_link);
+  std::this_thread::sleep_for(std::chrono::seconds(2));
+  EXPECT_FALSE(is_on_same_link());
+  await("a link", is_on_same_link);
+  server.kill();
+  server.start();
+  EXPECT_FALSE(is_on_same_link());
 }
 
 TEST(Etcd, ASlowAnswerCounts) {

@@ -58,6 +58,12 @@ class Protocol : public testing::Test {
     world.start(c);
   }
 
+  void keep_from_etcd(Host& host) {
+    host.reaches_etcd = false;
+    world.run_for(3s);
+    host.reaches_etcd = true;
+  }
+
   void expect_to_wait_for_a() {
     EXPECT_FALSE(elects());
     EXPECT_FALSE(reads(b));
@@ -304,6 +310,7 @@ TEST_F(Protocol, ARestoredNodeDoesNotTakeTheOfficeThatItsSessionWonLater) {
 TEST_F(Protocol, AnOperatorsWordStandsInForADeadVoter) {
   commit_without_c_and_lose_a();
   world.cut_power(b);
+  keep_from_etcd(c);
   world.start(b);
   EXPECT_FALSE(elects());
   world.edit_record([](Record& record) { record.vouch_for("b"); });
@@ -353,7 +360,7 @@ TEST_F(Protocol, AnUnsureOneOfTwoVotersGoesOnOnlyIfTheOperatorVouchesForIt) {
   world.cut_power(c);
   world.run_for(6s);
   world.cut_power(b);
-  world.run_for(3s);
+  keep_from_etcd(a);
   world.start(c);
   EXPECT_FALSE(elects());
   world.edit_record([](Record& record) { record.vouch_for("a"); });
@@ -673,14 +680,87 @@ TEST_F(Protocol, AWinnerMakesNoEmptyHostAVoter) {
   world.start(c);
   world.run_for(1s);
   world.cut_power(a);
-  world.run_for(10s);
-  EXPECT_EQ(world.record().next_voters, (Names{"a", "b"}));
+  ASSERT_TRUE(world.run_until([&] { return world.record().next_voters.contains("c"); }));
+  EXPECT_GE(c.engine.durable(), world.commits_known());
+}
+
+TEST_F(Protocol, AnEmptyHostGetsItsCopyFromTheOneSurvivorAndThenVotes) {
+  world.conditions.commits_kept = 0;
+  for (const bool primary_dies : {true, false}) {
+    ASSERT_TRUE(commits(*world.primary(), 5) && commits(*world.primary()));
+    if (world.primary() == &c) world.edit_record([](Record& record) { record.switch_to("a"); });
+    world.run_for(1s);
+    Host& primary = *world.primary();
+    Host& standby = &primary == &a ? b : a;
+    world.replace_disk(c, {});
+    world.run_for(6s);
+    ASSERT_EQ(world.record().voters, (Names{"a", "b"}));
+    world.cut_power(primary_dies ? primary : standby);
+    world.start(c);
+    ASSERT_TRUE(elects(5s));
+    EXPECT_TRUE(commits(*world.primary()));
+    for (Host* host : {&a, &b}) world.start(*host);
+    expect_all_level();
+  }
+}
+
+TEST_F(Protocol, APrimaryThatOutlivesItsLinksGoesOnWithAStandbyThatHasRestarted) {
+  world.run_for(1s);
+  for (Host* host : {&b, &c}) world.cut_power(*host);
+  world.run_for(20s);
+  world.start(c);
+  ASSERT_TRUE(elects(2s));
+  EXPECT_TRUE(commits(a));
+}
+
+TEST_F(Protocol, ARestoredPrimaryIsNotKeptSureByEtcd) {
+  world.run_for(1s);
+  const Machine image = a;
+  c.deaf_to = {"a"};
+  ASSERT_TRUE(commits(a));
+  for (Host* host : {&b, &c}) world.cut_power(*host);
+  world.restore(a, image);
+  world.heal_network();
+  world.start(c);
+  EXPECT_FALSE(elects());
+}
+
+TEST_F(Protocol, AStandbyThatIsBusyForAMinuteKeepsItsSessionAndThatOfTheOtherSurvivor) {
+  world.run_for(1s);
+  world.cut_power(a);
+  c.is_busy = true;
+  b.reaches_etcd = false;
+  world.run_for(60s);
+  world.resume(c);
+  b.reaches_etcd = true;
+  ASSERT_TRUE(elects(2s));
+  EXPECT_TRUE(commits(*world.primary()));
+}
+
+TEST_F(Protocol, APrimaryThatStaysBusyIsReplacedThoughItsLinksAreOpen) {
+  world.run_for(1s);
+  a.is_busy = true;
+  a.paused_alone = {spare_of("a")};
+  ASSERT_TRUE(elects(1s));
+  EXPECT_TRUE(commits(*world.primary()));
+}
+
+TEST_F(Protocol, ARelayThatWakesCallsNoElection) {
+  const uint64_t epoch = world.record().epoch;
+  for (const Time pause : {1500ms, 3000ms, 8000ms}) {
+    world.run_for(1s);
+    a.paused_alone = {"a"};
+    world.run_for(pause);
+    world.resume(a);
+    expect_all_level();
+    EXPECT_EQ(world.record().epoch, epoch);
+  }
 }
 
 TEST(Simulator, ASeedReplaysAndAFewReachEveryFaultAndRemedy) {
   EXPECT_EQ(run_seed(1), run_seed(1));
   Names reached;
-  constexpr size_t faults_and_remedies = 21 + 5;
+  constexpr size_t faults_and_remedies = 22 + 5;
   for (uint64_t seed = 1; seed <= 50 && reached.size() < faults_and_remedies; ++seed) {
     for (const auto& [name, count] : run_seed(seed)) {
       if (count > 0) reached.insert(name);

@@ -478,7 +478,7 @@ TEST_F(Quorum, TakesOverFromLaggingStandbysAndEndsWithOneHostByForce) {
   for (Site* host : hosts_) {
     if (host != &survivor) host->kill();
   }
-  survivor.await_status(1, "must reach etcd and another member");
+  survivor.await_status(1, "state     away");
   std::erase_if(clients_, [&](const auto& each) { return each.first != &survivor; });
   survivor.expect_command({"promote", "--accept-loss"}, 0, "It is the primary");
   survivor.await_status(1, "this host is the only voter");

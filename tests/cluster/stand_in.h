@@ -9,9 +9,7 @@
 namespace wharf::cluster::test {
 
 // A promise was broken, or the engine was called against its contract.
-struct Violation : std::logic_error {
-  using std::logic_error::logic_error;
-};
+using Violation = BrokenInvariant;
 
 class StandIn final : public Engine {
  public:

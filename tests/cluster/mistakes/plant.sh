@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Plants each mistake of this folder in a copy of the sources, and shows the first seed that catches it.
-# Only a loss or a wrong answer counts. A seed at which the cluster merely stops, or refuses a node, is passed over.
+# Only a loss, a wrong answer or a broken invariant counts. A seed at which the cluster merely stops, or refuses a node, is passed over.
 # Fails if a patch no longer applies, if a mistake survives, or if that seed fails without it too.
 #   plant.sh [NAME...]     by default all; JOBS, SEEDS and CXX may be set
 #   plant.sh --check       only checks that the patches apply
@@ -39,7 +39,7 @@ hunt() {
   cd "$work/$name"
   "${apply[@]}" "$here/$name.patch"
   ninja --quiet -j1
-  until [[ -z $seed || $found =~ was\ (lost|stale|acknowledged|denied) ]]; do
+  until [[ -z $seed || $found =~ was\ (lost|stale|acknowledged|denied)|invariant ]]; do
     found=$(./sim $((seed + 1)) "${SEEDS:-20000}" || true)
     seed=$(sed -n 's/^VIOLATION at seed \([0-9]*\).*/\1/p' <<<"$found")
   done

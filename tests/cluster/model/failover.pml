@@ -13,7 +13,7 @@
  *   BUG               plants one of the mistakes below
  *
  * Taken as right: etcd's transactions, a node's own log, the undo of pages, and that a machine which is restored with
- * its memory finds all its links dead. Such a machine is a "ghost" here, until it begins a new session. */
+ * its memory finds all its links dead, that to etcd too. Such a machine is a "ghost" here, until it begins a new session. */
 #define NO_FENCE 1                 /* a node takes commits from an epoch below its promise */
 #define SESSION_SKIPS_ETCD 2       /* a session takes its promise from the disk */
 #define END_READ_BEFORE_PROMISE 3  /* and a commit is appended in between */
@@ -42,6 +42,7 @@
 #define REACH_AFTER_LOSS 26        /* no mistake: a node that forgot a commit is elected by a mere majority */
 #define NO_ROUND_AFTER_SYNC 27     /* a primary's own sync counts at once */
 #define LINKS_OUTLIVE_RESTORE 28   /* no mistake, but an open bug: a restored standby's links are still alive */
+#define UNSURE_OPENER_ELECTS 29     /* the last primary's report is enough though it has restarted */
 
 #ifndef BUG
 #define BUG 0
@@ -135,14 +136,16 @@ inline follow(i, e) {  /* one message from epoch e's primary: one that shows a f
 }
 #define hears(i, e) (linked(i) && w[e].voters != 0 && (n[i].promise <= e || bug(NO_FENCE)) && !leads(i, e))
 
-/* The reports that count are all of them once every voter has reported, and until then the sure ones if every majority has one of them. */
-#define by_sure_ones (!most(~sure_reports, voters) || bug(ONE_REPORT_ELECTS))
-#define counted (reported == voters -> reported : (by_sure_ones -> sure_reports : 0))
+/* The reports that count are all of them once every voter has reported, and until then the sure ones if every majority has one of them,
+ * or the last primary is among them. */
+#define by_opener ((bug(UNSURE_OPENER_ELECTS) -> reported : sure_reports) & only(opener))
+#define by_sure_ones (!most(~sure_reports, voters) || by_opener || bug(ONE_REPORT_ELECTS))
+#define counted (reported == voters -> reported : (by_sure_ones -> (sure_reports | by_opener) : 0))
 #define beats(i, d) (!(counted & only(d)) || report[i] >= report[d])
 /* While nobody is named, the log of a node that has reported is the one that it reported. */
 #define forked_from(i, d) ((reported & only(d)) && n[d].end > 0 && n[d].end <= n[i].end && \
   last_epoch(d) == last_epoch(i) && n[d].log[n[d].end - 1] != n[i].log[n[d].end - 1])
-#define forked(i) (opener == i && !bug(GHOST_TAIL_WINS) && (forked_from(i, 0) || forked_from(i, 1) || forked_from(i, 2)))
+#define forked(i) (MEMORY && opener == i && !bug(GHOST_TAIL_WINS) && (forked_from(i, 0) || forked_from(i, 1) || forked_from(i, 2)))
 #define stands(i) (n[i].role == REPORTED && n[i].promise == epoch && !named)
 #define wins(i) (stands(i) && (counted & only(i)) && beats(i, 0) && beats(i, 1) && beats(i, 2) && !forked(i))
 inline forget_reports() { reported = 0; sure_reports = 0; report[0] = 0; report[1] = 0; report[2] = 0 }
@@ -197,7 +200,7 @@ end: do
   :: d_step { CHANGES && wins(i) -> lead(i, (only(i) | only((i + 1) % 3))) }
   :: d_step { CHANGES && !LOSSES && wins(i) -> lead(i, only(i)) }  /* which takes no writes */
   :: d_step { n[i].role == LEADING && quorum_has(i, mine(i).first) && epoch == n[i].promise ->
-       voters = mine(i).voters; opened[epoch] = true; opener = (MEMORY -> i : 0) }
+       voters = mine(i).voters; opened[epoch] = true; opener = i }
   :: d_step { n[i].role == LEADING && quorum_has(i, mine(i).first) && (opened[n[i].promise] || bug(OPENS_WITHOUT_ETCD)) ->
        n[i].role = OPEN; n[i].confirmed = mine(i).first;
        if :: linked(i) -> mine(i).confirmed = n[i].confirmed;

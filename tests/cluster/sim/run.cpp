@@ -175,6 +175,12 @@ class Run {
   }
   bool pause_relay(Host& host) { return pause_alone(host, host.name); }
 
+  bool keep_busy(Host& host) {
+    host.is_busy = true;
+    later([this, &host] { world_.resume(host); });
+    return true;
+  }
+
   bool strike_spare(Host& host) {
     if (!host.spare) return false;
     if (random_.one_in(2)) return pause_alone(host, spare_of(host.name));
@@ -344,12 +350,13 @@ class Run {
     return true;
   }
 
-  static constexpr std::array<Fault, 21> faults{{
+  static constexpr std::array<Fault, 22> faults{{
       {"kills", &Run::kill},
       {"power cuts", &Run::cut_power},
       {"power cuts of all", &Run::cut_all_power},
       {"pauses", &Run::pause},
       {"pauses of a relay alone", &Run::pause_relay},
+      {"busy relays", &Run::keep_busy},
       {"kills and pauses of a spare", &Run::strike_spare},
       {"partitions of one", &Run::isolate},
       {"partitions between two", &Run::part_two},

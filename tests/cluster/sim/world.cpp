@@ -94,7 +94,8 @@ void World::kill(Host& host) {
   kill_spare(host);
   while (!host.links.empty()) close(host.name, Name(host.links.begin()->first));
   host.node.reset();
-  host.awaits_etcd = host.is_paused = false;
+  host.awaits_etcd = host.is_paused = host.is_busy = host.has_link_to_etcd = false;
+  host.round_trips.clear();
   host.paused_alone.clear();
   host.held.clear();
   ++host.life;
@@ -139,8 +140,10 @@ void World::restore(Host& host, const Machine& image) {
 }
 
 void World::resume(Host& host) {
-  host.is_paused = false;
+  host.is_paused = host.is_busy = false;
   host.paused_alone.clear();
+  for (const auto& [peer, time] : std::exchange(host.round_trips, {}))
+    host.node.value().note_round_trip(peer, time);
   for (const auto& event : std::exchange(host.held, {})) event();
   wake(host);
 }
@@ -190,7 +193,7 @@ Participant& World::participant_of(const Name& end) {
 
 bool World::is_awake(const Name& end) const {
   const Host& host = hosts.at(host_of(end));
-  return !host.is_paused && !host.paused_alone.contains(end);
+  return !host.is_paused && !host.paused_alone.contains(end) && !(host.is_busy && end == host.name);
 }
 
 void World::when_awake(const Name& end, std::function<void()> event) {
@@ -204,6 +207,7 @@ void World::when_awake(const Name& end, std::function<void()> event) {
 void World::tick(Host& host) {
   after(settings_.tick(), [this, &host] { tick(host); });
   step(host);
+  exchange_pings(host);
   const Name spare = spare_of(host.name);
   if (host.spare && is_awake(spare)) {
     for (const Voter& voter : host.spare->voters_to_dial()) {
@@ -220,6 +224,27 @@ void World::tick(Host& host) {
   if (host.spare || !host.engine.allows_writes() || !is_awake(spare)) return;
   host.spare.emplace(host.name, settings_, host.engine);
   dial(spare, host.name);
+}
+
+void World::exchange_pings(Host& host) {
+  const auto runs = [&](const Name& end) {
+    const Host& its = hosts.at(host_of(end));
+    return !its.is_paused && !its.paused_alone.contains(end);
+  };
+  if (!host.is_busy || !runs(host.name)) return;
+  for (const auto& [peer, link] : host.links) {
+    Host& other = hosts.at(host_of(peer));
+    const auto theirs = links_of(peer).find(host.name);
+    if (theirs == links_of(peer).end() || theirs->second != link || dead_links_.contains(link) ||
+        !runs(peer) || host.deaf_to.contains(other.name) || other.deaf_to.contains(host.name))
+      continue;
+    host.round_trips.emplace_back(peer, clock_of(host));
+    if (is_awake(peer)) {
+      participant_of(peer).note_round_trip(host.name, clock_of(other));
+    } else {
+      other.round_trips.emplace_back(host.name, clock_of(other));
+    }
+  }
 }
 
 // Steps a little later, so that one step may follow several inputs.
@@ -344,7 +369,10 @@ void World::ask_etcd(Host& host, const EtcdRequest& request) {
   after(delay(conditions.etcd_delay), [this, &host, life = host.life, request, times_out] {
     const bool changes = request.change && request.revision == stored_.revision;
     if (changes) edit_record([&](Record& record) { record = *request.change; });
-    if (!times_out) answer(host, life, {stored_, changes}, delay(conditions.etcd_delay));
+    const bool is_on_same_link = host.life == life && std::exchange(host.has_link_to_etcd, !times_out);
+    if (!times_out)
+      answer(host, life, {.stored = stored_, .changed = changes, .is_on_same_link = is_on_same_link},
+             delay(conditions.etcd_delay));
     if (changes && on_record_change) on_record_change(host);
   });
 }

@@ -50,7 +50,8 @@ struct Machine {
 struct Host : Machine {
   Name name;
   bool is_paused = false;
-  Names paused_alone;  // the relay, which has the host's name, or its spare
+  Names paused_alone;    // the relay, which has the host's name, or its spare
+  bool is_busy = false;  // its relay is paused, but for the thread that keeps its links
   bool disk_is_stalled = false;
   bool reaches_etcd = true;
   Names deaf_to;  // whose packets do not arrive here
@@ -64,9 +65,11 @@ struct Host : Machine {
   uint64_t life = 0;  // counts the relay's starts, so that none gets another's answer
   uint64_t checked = 0;
   Time clock_read_at{};
+  bool has_link_to_etcd = false;
   bool is_syncing = false;
   bool will_step = false;
-  std::vector<std::function<void()>> held;  // what arrived during a pause
+  std::vector<std::function<void()>> held;         // what arrived during a pause
+  std::vector<std::pair<Name, Time>> round_trips;  // that were made while it was busy
 };
 
 class World {
@@ -123,6 +126,7 @@ class World {
   bool is_awake(const Name& end) const;
   void when_awake(const Name& end, std::function<void()> event);
   void tick(Host& host);
+  void exchange_pings(Host& host);
   void wake(Host& host);
   void step(Host& host);
   void carry_out(const Name& end, const Output& output);

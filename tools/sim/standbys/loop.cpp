@@ -56,7 +56,9 @@ void Loop::receive(Participant& node, const Network::Arrival& arrival) {
   if (const auto* answer = std::get_if<cluster::EtcdAnswer>(&arrival.what)) {
     if (arrival.link != etcd_request_) return;
     etcd_request_ = 0;
-    dynamic_cast<cluster::Node&>(node).receive(*answer, now());
+    cluster::EtcdAnswer heard = *answer;
+    heard.is_on_same_link = std::exchange(has_link_to_etcd_, heard.stored.has_value()) && heard.stored;
+    dynamic_cast<cluster::Node&>(node).receive(heard, now());
   } else if (std::holds_alternative<Network::Opened>(arrival.what)) {
     link = arrival.link;
     node.connected(peer, now());

@@ -37,6 +37,7 @@ class Loop {
   HostLinks& links_;
   cluster::RealEngine& engine_;
   Network::LinkId etcd_request_ = 0;
+  bool has_link_to_etcd_ = false;  // so a restored machine has none
   cluster::Time step_within_{};
   Nanos dial_at_ = 0;
   bool is_ending_ = false;
