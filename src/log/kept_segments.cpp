@@ -47,26 +47,31 @@ void KeptSegments::before_taking(uint32_t segment) const {
     region_->segments.blocks[segment].commit_bytes_before.raise(region_->node.commit_bytes.get());
 }
 
+Generation KeptSegments::first_within(uint64_t bytes) const {
+  const uint64_t total = region_->node.commit_bytes.get();
+  Generation from = bytes == 0 ? region_->reset.reusable_below.load() : 0;
+  for (const Block& block : blocks_of(region_)) {
+    const Generation tag = block.tag.load();
+    if (block.commit_bytes_before.load() + bytes <= total) from = std::max(from, tag);
+  }
+  std::vector<Generation> kept = generations();
+  const size_t count_max = std::min<uint64_t>(padded_share_max * bytes / region_.header().segment_bytes + 1,
+                                              segments_max - region_.header().segments_cap - spare_places);
+  return kept.size() > count_max ? std::max(from, above_all_but(kept, count_max)) : from;
+}
+
 // It stops at those that checkpoints have yet to pass, which a larger setting or a hold can then still keep.
+// A hold keeps no more than the database's size, since a standby that is further behind does better to take another copy.
 void KeptSegments::give_up_needless() const {
   if (!is_node(region_)) return;
   NodeState& node = region_->node;
   const Generation end = region_->reset.reusable_below.load();
-  const uint64_t keep_bytes = uint64_t{node_settings(region_).keep_kib} << 10;
-  const uint64_t total = node.commit_bytes.get();
-  Generation from = keep_bytes == 0 ? end : 0;
-  for (const Block& block : blocks_of(region_)) {
-    const Generation tag = block.tag.load();
-    if (block.commit_bytes_before.load() + keep_bytes <= total) from = std::max(from, tag);
+  Generation from = first_within(uint64_t{node_settings(region_).keep_kib} << 10);
+  if (const Generation held = node.held_from.load(); held != 0 && region_.alive(node.holder.load())) {
+    const uint64_t database_bytes =
+        uint64_t{region_->checkpoint.room.pages_wanted.load()} * region_.page_bytes();
+    from = std::min(from, std::max(held, first_within(database_bytes)));
   }
-  std::vector<Generation> kept = generations();
-  const auto keep_at_most = [&](size_t count) {
-    if (kept.size() > count) from = std::max(from, above_all_but(kept, count));
-  };
-  keep_at_most(padded_share_max * keep_bytes / region_.header().segment_bytes + 1);
-  if (const Generation held = node.held_from.load(); held != 0 && region_.alive(node.holder.load()))
-    from = std::min(from, held);
-  keep_at_most(segments_max - region_.header().segments_cap - spare_places);
   if (node.kept_from.raise(std::min(from, end))) reached("kept.moves_on");
 }
 

@@ -21,7 +21,8 @@ class KeptSegments {
   bool give_up_some() const;
 
  private:
-  std::vector<Generation> generations() const;  // in no order
+  std::vector<Generation> generations() const;    // in no order
+  Generation first_within(uint64_t bytes) const;  // the oldest that a setting of so many bytes would keep
 
   const Region& region_;
 };

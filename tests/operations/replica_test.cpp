@@ -229,7 +229,10 @@ TEST_F(Nodes, AStandbyCatchesUpFromALogThatOutlivedResetsClosesAndCrashes) {
 TEST_F(Nodes, TheLogKeepsAboutWhatItIsToldToAndWhatIsHeld) {
   constexpr uint64_t keep_bytes = 300 << 10;
   a().relay.set_log_keep_bytes(keep_bytes);
-  const Place first = a().relay.begin_epoch(1, Confirming::alone);
+  a().relay.begin_epoch(1, Confirming::alone);
+  for (uint64_t row = 0; row < 1000; ++row) a().put_deferred(key_of(100 + row), patterned(2000, row));
+  a().sync();
+  const Place first = a().relay.last();
   const auto write = [&] {
     for (uint64_t round = 0; round < 600; ++round)
       a().put_deferred(key_of(round % 50), patterned(2000, round));
@@ -247,6 +250,20 @@ TEST_F(Nodes, TheLogKeepsAboutWhatItIsToldToAndWhatIsHeld) {
     bytes += commit.bytes.size();
   EXPECT_GT(bytes, keep_bytes * 3 / 4);  // links and headers are not shipped
   EXPECT_LT(bytes, keep_bytes * 2);
+}
+
+TEST_F(Nodes, AHoldKeepsNoMoreLogThanTheDatabaseIsLarge) {
+  a().relay.set_log_keep_bytes(100 << 10);
+  a().relay.hold_log_after(a().relay.begin_epoch(1, Confirming::alone).number);
+  for (uint64_t round = 0; round < 3000; ++round)
+    a().put_deferred(key_of(round % 250), patterned(2000, round));
+  a().sync();
+  a().db.checkpoint();
+  uint64_t bytes = 0;
+  for (const Shipped& commit : a().relay.read_commits(a().relay.kept().number, SIZE_MAX))
+    bytes += commit.bytes.size();
+  EXPECT_GT(bytes, 250U * 2000 * 3 / 4);
+  EXPECT_LT(bytes, 250U * 2000 * 3);
 }
 
 TEST_F(Nodes, TheKeptLogOfLoneCommitsTakesAboutSixTimesItsSetting) {
