@@ -8,7 +8,7 @@ constexpr int64_t right_setting_min = 1'577'836'800'000;
 
 bool is_among(std::span<const int64_t> settings, int64_t setting) {
   return std::ranges::any_of(settings, [&](int64_t each) {
-    return static_cast<uint64_t>(each) - static_cast<uint64_t>(setting) + step_min < 2 * step_min;
+    return static_cast<uint64_t>(each) - static_cast<uint64_t>(setting) + clock_step_min < 2 * clock_step_min;
   });
 }
 
@@ -35,13 +35,19 @@ ClockReading read_own_clock() {
   return read_clock(boot);
 }
 
+bool is_before(const ClockReading& reading, const ClockReading& moment) {
+  return is_among(std::array{moment.setting()}, reading.setting())
+             ? reading.time < moment.time
+             : reading.uptime.milliseconds < moment.uptime.milliseconds;
+}
+
 // Machines that were started from one snapshot of memory share a boot's id, but not their uptimes. Hence the date.
 Odometer advanced(const Odometer& odometer, const ClockReading& now) {
   const ClockReading& then = odometer.read_at;
   if (then.uptime.boot != now.uptime.boot) return {odometer.milliseconds, now};
   const auto since = [](uint64_t before, uint64_t after) { return after - std::min(before, after); };
   return {odometer.milliseconds + std::min(since(then.uptime.milliseconds, now.uptime.milliseconds),
-                                           since(then.time, now.time) + step_min),
+                                           since(then.time, now.time) + clock_step_min),
           now};
 }
 
@@ -151,10 +157,8 @@ std::optional<std::vector<Uptime>> RecordedClocks::other_meanings(RecordTime tim
   std::vector<Uptime> others;
   const auto check_edge = [&](const ClockReading& edge, bool is_start) {
     for (const int64_t setting : settings_of(edge.uptime.boot)) {
-      const uint64_t uptime = uptime_at(time, setting);
-      if (!is_among({&setting, 1}, edge.setting()) && may_be_right(setting, time) &&
-          (uptime > edge.uptime.milliseconds) != is_start)
-        others.push_back({edge.uptime.boot, uptime});
+      const ClockReading moment{time, {edge.uptime.boot, uptime_at(time, setting)}};
+      if (may_be_right(setting, time) && is_before(edge, moment) != is_start) others.push_back(moment.uptime);
     }
   };
   check_edge(from, true);

@@ -6,10 +6,10 @@
 
 namespace wharf::archive {
 
-// Two settings that differ by less are one, since each reading is rounded and takes time.
-inline constexpr int64_t step_min = 20;
-
 ClockReading read_own_clock();
+
+// For a `moment` of the reading's boot. Under the reading's own setting it goes by the dates, which are exact.
+bool is_before(const ClockReading& reading, const ClockReading& moment);
 
 // It runs on only within its boot, and never further than the date does.
 Odometer advanced(const Odometer& odometer, const ClockReading& now = read_own_clock());

@@ -70,22 +70,23 @@ Candidates last_commits_at(Catalog& catalog, bool by_time, uint64_t value, std::
   return found;
 }
 
-// Adds the commit that was the last at that uptime, and returns whether the archive has it.
-bool add_last_at(Catalog& catalog, Uptime moment, std::span<const int64_t> settings, Candidates& found) {
+// Adds the commit that was the last at that moment, and returns whether the archive has it.
+bool add_last_at(Catalog& catalog, const ClockReading& moment, std::span<const int64_t> settings,
+                 Candidates& found) {
   bool is_there = false;
   const auto consider = [&](const Moment& commit, const Reach& reach) {
-    const bool starts_there = commit.uptime.boot == moment.boot,
-               ends_there = reach.uptime.boot == moment.boot;
+    const bool starts_there = commit.uptime.boot == moment.uptime.boot,
+               ends_there = reach.uptime.boot == moment.uptime.boot;
     if (reach.time != 0 && (starts_there || ends_there) &&
-        (!starts_there || commit.uptime.milliseconds < moment.milliseconds) &&
-        (!ends_there || moment.milliseconds <= reach.uptime.milliseconds)) {
+        (!starts_there || is_before(commit.clock(), moment)) &&
+        (!ends_there || !is_before(reach.clock(), moment))) {
       add(found, commit);
       is_there = true;
     }
   };
   for (LogObject& log : catalog.logs()) {
     const auto may_have_it = [&](int64_t setting) {
-      return log.name.times.has(moment.milliseconds + setting);
+      return log.name.times.has(moment.uptime.milliseconds + setting);
     };
     if (std::ranges::none_of(settings, may_have_it)) continue;
     if (const LogIndex* index = catalog.index_of(log)) for_each_span(*index, consider);
@@ -103,7 +104,8 @@ std::string points_of(const Candidates& found) {
 }
 
 // The dates give the commits that were `found`. It throws unless the uptimes bear that out for one of them.
-void check_by_uptimes(Catalog& catalog, RecordTime time, std::span<const Span> spans, Candidates found) {
+void check_by_uptimes(Catalog& catalog, RecordTime time, std::span<const Span> spans,
+                      const Candidates& found) {
   const RecordedClocks clocks(catalog);
   Candidates meant = found;
   bool has_uptimes = false, has_all = true;
@@ -113,7 +115,7 @@ void check_by_uptimes(Catalog& catalog, RecordTime time, std::span<const Span> s
     if (others->empty()) return;
     has_uptimes = true;
     for (const Uptime other : *others)
-      has_all &= add_last_at(catalog, other, clocks.settings_of(other.boot), meant);
+      has_all &= add_last_at(catalog, {time, other}, clocks.settings_of(other.boot), meant);
   }
   fail(Errc::invalid_argument, catalog.store().place(), time_text(time),
        has_uptimes ? " is ambiguous, since a clock was set back or forward"

@@ -111,7 +111,12 @@ void LogStreamer::run_round(RecordTime base_time, bool insists) {
   // While nothing is committed, a standby may know too little of the primary's clock to keep the reach up.
   if (!is_standby && has_all && reach.time > head_.reach.time + Head::idle_gap_max) leaves_until_ = 0;
   caught_up_at_ = is_standby && has_all ? reach.time : 0;
-  if (is_leaving_it_to_another() && !insists) return;
+  if (is_leaving_it_to_another() && !insists) {
+    // While nothing is committed, a standby's archiver cannot see a step of this clock.
+    if (!is_standby && has_all)
+      clock_notes_.follow(reach.clock(), head_.last.number, head_.last.position != 0);
+    return;
+  }
 
   if (head_.last.position != 0 && !node_settings(pager_.log().region()).is_member())
     reach.position = number_of(tap_.confirmed().position) + 1;

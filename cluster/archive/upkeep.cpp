@@ -75,8 +75,10 @@ class Pruner {
     if (store_.failed_reads() != failed_reads_)
       fail(Errc::io, store_.place(),
            "has an object that its disk cannot read, so nothing was pruned; verify it");
+    // One that is dated far ahead would stop all pruning until then, if its holder has been killed.
     is_all_held_ = std::ranges::any_of(names_in<HoldName>(store_), [&](const HoldName& hold) {
-      return hold.base == HoldName::all_bases && !has_lapsed(hold.time);
+      return hold.base == HoldName::all_bases && !has_lapsed(hold.time) &&
+             hold.time < now_ + HoldName::lifetime;
     });
     for (const Base* base : unneeded) remove({spelled(base->name)});
     for (const auto& [name, head] : catalog_.heads()) {

@@ -10,6 +10,9 @@ using RecordTime = uint64_t;
 inline constexpr RecordTime record_time_max = (uint64_t{1} << 48) - 1;
 RecordTime record_time_now();
 
+// A smaller change counts as no step of the clock, since each reading is rounded and takes time.
+inline constexpr RecordTime clock_step_min = 20;
+
 // A clock that nobody can set. It compares only with others of the same boot.
 struct Uptime {
   uint64_t boot = 0;  // 0 if it was not recorded, as by releases before 0.8

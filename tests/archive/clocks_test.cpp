@@ -2,6 +2,7 @@
 #include "archive/clocks.h"
 
 #include <ctime>
+#include <thread>
 
 #include "api/state.h"
 #include "archive/archiver.h"
@@ -336,6 +337,7 @@ TEST_F(Archive, OfAStandbyKnowsOfAStepOfItsPrimarysClock) {
   standby.start();
   standby.await_log("took a base");
   const State wanted = write();
+  std::this_thread::sleep_for(clock_step_min * 1ms);  // uptimes under two settings compare no more exactly
   date_shift = -hour;
   workload_.write(database());
   date_shift = 0;

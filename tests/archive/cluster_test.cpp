@@ -1,4 +1,5 @@
 // An archive that a cluster's hosts keep.
+#include "api/state.h"
 #include "fixture.h"
 
 namespace wharf::archive::test {
@@ -133,6 +134,9 @@ TEST_F(ClusterArchive, HasEveryConfirmedCommitAndNoOtherAcrossFailovers) {
     await("a commit", [&] {
       for (Site* host : hosts) try {
           Database database = host->open();
+          // As on machines of their own, so that each failover is a change of boot.
+          Database::State::engine_behind(database).pager().log().region()->node.boot.store(
+              checksum(host->path()));
           if (host == but || database.role().role != Role::primary) continue;
           workload_.write(database, 5);
           return done.emplace(host, State(database)), true;

@@ -1,0 +1,64 @@
+# Uptimes in place of dates
+
+## The problem
+
+The archive ordered and aged everything by dates, and mended that case by case: archivers stored notes of their own clocks, and five rules dealt with dates that were over a day off.
+In 0.7.3 twelve scripts still failed. In six, a restore to a time gave other rows. One pruned commits that were seconds old, two kept erased rows, and three refused sound times.
+All the wrong restores had one cause: a step of the clock was known only if an archiver happened to run on that host at that moment.
+
+## The options
+
+A model of the six scripts tried three rules, and then 300,000 random histories in which each boot had one commit under a right clock.
+
+| rule | the six scripts | random histories |
+|---|---|---|
+| a stamp that never falls | wrong in 6 | not pursued |
+| the same, but it also runs on with the uptime | wrong in 2 | not pursued |
+| record the boot and the uptime, and ask every setting of the boot | refuses 6 | none wrong, and none refused among the 100,000 with no step |
+
+The third is built. [archive-format.md](../docs/internals/archive-format.md#clocks) has its rules.
+
+## Where the code differs from the model
+
+- **The dates still find the commit, and the uptimes only check it.** The search by dates already knew about forks, gaps and files that were put back. The check needs just the two readings around the commit, and no order of all boots.
+- **A boot counts from its first reading, not from its start.** The model knew only restarts. A new primary, or a host to which a volume was moved, has been up for months, and counting from its start would refuse all those months.
+  Only where a lone database's dates fall across the change does it count from the start.
+- **Between two boots, a contradiction anywhere in the span refuses it.** The model answered there from a boot that was wrong throughout, even where the boots around it showed that. This one rule replaces the three that looked for dates a day off.
+- **A setting before 2020 is never the right one.** Otherwise a host with no battery clock would need a point for every time.
+- **The trailer grows by 24 bytes, not 16.** A trailer used to be told from an entry by being shorter. Now it has a mark where an entry has its size.
+- **The boot's id is kept in the shared memory.** Some containers are shown an id of their own, and two of those that took turns would have made two notes for each commit. The uptime is the host's, with a time namespace's offset taken off.
+- **The odometer counts only while its archiver sees the head unchanged.** The first design raised it to its starting value plus the archiver's uptime. An archiver that was cut off for a day would then come back and age another's fresh objects by a day.
+- **Whoever is in the boot of the head's writer adds the uptime since.** Otherwise an archive that only gets a nightly `archive base` would never age.
+
+A version in the head was not enough to keep old releases out. With the head lost, their pruning would have taken the parts of every new base for abandoned, since they cannot parse its name. Hence a second, permanent head. The prunings of 0.7.1 and 0.7.3 were seen to stop at each.
+
+## What it costs
+
+A record of a node has 24 more bytes and two more readings of a clock. Any other database has neither. No timing was made.
+
+After a step of 20 ms or more, every time of that boot that is nearer to a commit than the step's size needs a point, before the step as well as after it. That looks harsh for a clock that was ahead for one idle second.
+But a clock that is right, then a day ahead, then right leaves the same readings as one that is a day behind, is put right, and falls behind again. To believe the usual setting is a guess, so the restore refuses and prints each point.
+The three scripts that asked for an answer there became this one rule.
+
+Times in objects of version 1 are refused too. Their clock notes are no longer read, so an answer would be less safe than it was in 0.7.3.
+
+## What no design can cure
+
+**A clock that is wrong at every recorded reading of a boot, and that no other boot contradicts.** Take two worlds. In one, the clock is right and a commit is made at noon. In the other, the clock is an hour behind from the start of the boot, and everything happens an hour later.
+Every call that a process can make on that host returns the same in both, so the archives are the same bytes. A restore to half past twelve must have the commit in the first world and lack it in the second.
+Any rule gives both the same answer, and to refuse in both is to refuse every time of every sound archive. Only a second clock could tell them apart, and that is one more clock that may be wrong.
+
+**A setting that nothing recorded.** If the clock is set and set back between two readings, or shows a time before a boot's first reading or after its last, no code of Wharf's need have run meanwhile.
+The archive is then the same bytes as if that had not happened, and a time that somebody read off the clock in between means another moment than it does by the recorded clock.
+An archiver's rounds are readings, so with one running on the writer's host this is at most a round.
+
+Without `/proc` each session counts as a boot of its own, so a step between two sessions shows only if it reverses the order.
+
+## Verification
+
+`archive verify` listed again for as long as objects were going, so beside steady pruning it outwaited real damage and exited with 0. It now takes a hold under which a pruning removes nothing. One who may not write a hold gets an error after 16 listings.
+
+## How it was checked
+
+The twelve scripts were run on the real programs under libfaketime. None gives wrong rows or prunes wrongly any more, and the three that asked for an answer get the refusal with their point.
+They became tests that shift the clocks inside one process, and take a tenth of a second each. The random test does the same with a real database and archiver, and passed 1,600 seeds.
