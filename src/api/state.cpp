@@ -3,7 +3,7 @@
 
 #include "base/hooks.h"
 #include "files/side_names.h"
-#include "pager/standby.h"
+#include "pager/settle.h"
 #include "platform/faults.h"
 #include "platform/lifeline.h"
 #include "platform/output.h"
@@ -35,24 +35,18 @@ std::unique_ptr<txn::Engine> open_in_child(Location home, Options options, uint3
   }
 }
 
-// A close that gave up here would lose commits; see BackgroundFlusher::finish.
-Pager::CloseFailure flush_deferred(txn::Engine& engine) {
-  Pager& pager = engine.pager();
+// What a close reports if `settle` fails.
+Pager::CloseFailure failure_of(const auto& settle) {
   try {
-    const LogPosition last = engine.last_deferred();
-    const auto await = [&](const Deadline& deadline) {
-      pager.outcomes().await(pager.lane()->committer(), last, deadline);
-    };
-    if (is_of_cluster(pager.log().region()) && last != no_position) {
-      await_deferred(pager, pager.deadline());
-    } else if (last > pager.durable()) {
-      await(Deadline(Deadline::forever));
-    }
-    if (pager.log().reset().is_behind_damage(last)) await(pager.deadline());
+    settle();
     return {};
   } catch (const std::exception&) {
     return {std::current_exception(), false};
   }
+}
+
+std::optional<Ticket> last_unacknowledged(txn::Engine& engine) {
+  return engine.pager().outcomes().last_unacknowledged();
 }
 
 // The locks of a process outlast its ties to its children, and a close would take them for a live user's.
@@ -62,17 +56,6 @@ void await_death(const Pager& pager, Incarnation opener) {
     reached("close.waits_for_the_opener");
     return true;
   });
-}
-
-// As Database::wait does.
-Pager::CloseFailure settle(Pager& pager, std::optional<Ticket> deferred) {
-  try {
-    if (deferred && !pager.outcomes().is_confirmed(pager.find(*deferred)))
-      pager.outcomes().await(pager.lane()->committer(), LogPosition{deferred->position}, pager.deadline());
-    return {};
-  } catch (const std::exception&) {
-    return {std::current_exception(), false};
-  }
 }
 
 // If an ancestor's session ended with deferred commits, a later ticket of the handle would vouch for them. Returns whether
@@ -150,7 +133,7 @@ struct Database::State::Attached {
   static std::vector<txn::Engine*> with_unconfirmed_commits(const Attached* each) {
     std::vector<txn::Engine*> found;
     for (; each != nullptr; each = each->forked_from) {
-      if (each->engine->last_unconfirmed()) found.push_back(each->engine.get());
+      if (last_unacknowledged(*each->engine)) found.push_back(each->engine.get());
     }
     return found;
   }
@@ -203,7 +186,7 @@ Pager::CloseFailure Database::State::adopt_if_orphaned() {
   for (; opener != nullptr && opener->has_ended(); opener = opener->forked_from)
     ended.push_back(opener->engine.get());
   const bool has_deferred =
-      std::ranges::any_of(ended, [](txn::Engine* left) { return left->last_unconfirmed().has_value(); });
+      std::ranges::any_of(ended, [](txn::Engine* left) { return last_unacknowledged(*left).has_value(); });
   const std::vector<txn::Engine*> unsure = Attached::with_unconfirmed_commits(opener);
   try {
     const platform::Path log = log_path(platform::resolve_path(home_.path));
@@ -215,7 +198,9 @@ Pager::CloseFailure Database::State::adopt_if_orphaned() {
       if (!pager.log().is_followed() && !pager.alive(other->pager().incarnation())) ended.push_back(other);
     }
     for (txn::Engine* left : ended) {
-      if (Pager::CloseFailure failure = settle(pager, left->last_unconfirmed()); failure.cause)
+      const std::optional<Ticket> last = last_unacknowledged(*left);
+      if (!last) continue;
+      if (Pager::CloseFailure failure = failure_of([&] { settle_ticket(pager, *last); }); failure.cause)
         return failure;
     }
     return {};
@@ -254,7 +239,9 @@ void Database::State::close(std::shared_ptr<State> state) {
   if (engine->inherited()) return report(path, adoption);
   platform::expect_faults();
   state.reset();
-  const Pager::CloseFailure flush = engine.use_count() == 1 ? Pager::CloseFailure{} : flush_deferred(*engine);
+  Pager::CloseFailure flush;
+  if (engine.use_count() != 1)
+    flush = failure_of([&] { settle_deferred(engine->pager(), engine->pager().deadline()); });
   engine.reset();
   report(path, adoption);
   report(path, ending->is_over.load() != 0 ? ending->failure : flush);

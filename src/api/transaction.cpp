@@ -146,7 +146,7 @@ void Transaction::await_durable() {
   platform::expect_faults();
   workspace.leave_batch();
   const Deadline deadline = workspace.pager().deadline();
-  state_->engine->await_read_durable(workspace.lane(), workspace.position(), deadline);
+  settle_read(workspace.pager(), &workspace.lane().committer(), workspace.position(), deadline);
   workspace.check_was_latest(deadline);
 }
 

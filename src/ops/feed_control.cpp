@@ -128,7 +128,7 @@ class FeedControl {
 
   // What cleanup cannot do now, a later commit does.
   void finish() {
-    pager_.outcomes().await(lane_->committer(), last_, pager_.deadline());
+    settle_commit(pager_, lane_->committer(), last_, pager_.deadline());
     if (!pager_.errors().attempt("cleanup.finish", [&] { engine_.cleanup().finish(*lane_); }))
       reached("txn.cleanup_left");
   }

@@ -63,7 +63,7 @@ void await_at_least(Pager& pager, const Freshness& freshness) {
   // Here Errc::outcome_unknown says that the commit was lost, so a flush that is slow or fails must not give it.
   Fate fate = Fate::pending;
   const std::optional<Error> doubt =
-      caught([&] { fate = await_settled(pager, find, deadline).fate; }, Errc::outcome_unknown);
+      caught([&] { fate = await_finding(pager, find, deadline).fate; }, Errc::outcome_unknown);
   if (doubt && is_finding)
     throw Error(*doubt);  // the ticket was lost, which a second look may no longer know
   if (doubt) fate = find().fate;

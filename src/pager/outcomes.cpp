@@ -1,19 +1,16 @@
 #include "pager/outcomes.h"
 
 #include "base/hooks.h"
-#include "files/overwriting.h"
 #include "history/tokens.h"
 #include "shared/confirmed.h"
 
 namespace wharf {
 
 // A dead process's locks may outlast its reaping, so nothing tells which commits still have someone waiting.
-Outcomes::Outcomes(const Log& log, Marks* marks)
+Outcomes::Outcomes(const Log& log)
     : log_(log),
       region_(log.region()),
-      marks_(marks),
-      out_of_memory_(*caught([&] { fail_outcome_unknown(region_.path(), "memory ran out before its flush"); },
-                             Errc::outcome_unknown)),
+      out_of_memory_(outcome_unknown(region_.path(), "memory ran out before its flush")),
       background_(log) {
   doubts_seen_.store(platform::process_counter().load());
   ordered_at_open_ = region_->log.head.key();
@@ -66,29 +63,6 @@ void Outcomes::note_doubt(LogPosition position) {
   reached("outcome.unknown");
   orphan(position);
   background_.flush(position);
-}
-
-void Outcomes::await(Committer& committer, LogPosition position, LogPosition in_doubt,
-                     const Deadline& deadline) {
-  try {
-    committer.await_durable(position, deadline);
-  } catch (const Error& error) {
-    if (error.code() == Errc::outcome_unknown) note_doubt(in_doubt);
-    throw;
-  } catch (const std::bad_alloc&) {
-    note_doubt(in_doubt);
-    throw Error(out_of_memory_);
-  }
-  refuse_reader_behind_damage(position);
-  background_.offer_to_reside();
-}
-
-// Only a handle that writes can checkpoint past it. One that reads can tell a false alarm.
-void Outcomes::refuse_reader_behind_damage(LogPosition position) const {
-  if (const std::optional<Error> error = caught([&] { refuse_if_overwritten(region_); }, Errc::incompatible))
-    fail_outcome_unknown(region_.path(), error->what());
-  if (marks_ != nullptr || !Reset(region_).is_behind_damage(position)) return;
-  if (const std::optional<Error> damage = log_.find_damage()) fail_behind_damage(region_.path(), *damage);
 }
 
 void Outcomes::rethrow_as_doubt(LogPosition in_doubt) const {
@@ -148,22 +122,13 @@ Finding Outcomes::find(const History& history, Ticket ticket) {
        "copy was put back, or the ticket is another database's; read the data to see what to do again");
 }
 
-bool Outcomes::is_confirmed(const Finding& commit) {
-  if (commit.fate != Fate::confirmed) return false;
-  if (marks_ != nullptr) marks_->after_flush();
-  refuse_reader_behind_damage(commit.latest);
-  return true;
-}
-
-bool Outcomes::poll(const Finding& commit) {
-  if (is_confirmed(commit)) return true;
+void Outcomes::see_to_flush(const Finding& commit) {
   const std::optional<std::string> failure = background_.failure({commit.earliest, commit.point.number});
   if (failure && confirmed(region_).position < commit.earliest) {
     note_doubt(commit.latest);
     fail_outcome_unknown(region_.path(), concat("its flush failed (", *failure, ")"));
   }
   background_.flush(commit.latest);  // it may be a dead process's
-  return false;
 }
 
 // A transaction that wrote nothing can get here before the session has left any trace on the disk.

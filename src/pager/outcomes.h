@@ -21,7 +21,7 @@ namespace wharf {
 // One for each handle. Thread-safe.
 class Outcomes {
  public:
-  Outcomes(const Log& log, Marks* marks);
+  explicit Outcomes(const Log& log);
 
   // Has its commit made durable with nobody waiting. False if it is too far ahead of the disk: wait for it instead.
   [[nodiscard]] bool defer(Ticket ticket);
@@ -39,18 +39,31 @@ class Outcomes {
   void check_is_ticket(Ticket ticket) const;
   // A commit that is confirmed or pending. Errc::outcome_unknown for any other.
   Finding find(const History& history, Ticket ticket);
-  // For such a commit. `poll` throws Errc::outcome_unknown if its flush has failed, and otherwise sees to it that someone
-  // is flushing.
-  bool is_confirmed(const Finding& commit);
-  bool poll(const Finding& commit);
+  // For one that is pending: sees to it that someone is flushing, and gives Errc::outcome_unknown if that has failed.
+  void see_to_flush(const Finding& commit);
+  void offer_to_flush() {
+    background_.offer_to_reside();
+  }  // for all processes, after a commit of this handle's
 
-  // Committer::await_durable, for a commit whose outcome the application is then told.
-  void await(Committer& committer, LogPosition position, const Deadline& deadline) {
-    await(committer, position, position, deadline);
+  // The application has been told that all up to there is durable.
+  void note_acknowledged(LogPosition position) { acknowledged_.raise(position); }
+  // For a forked child, which cannot see the shared state: the last deferred commit, unless it has been told that.
+  std::optional<Ticket> last_unacknowledged() const {
+    return last_deferred() > acknowledged_.load() ? std::optional(last_ticket()) : std::nullopt;
   }
-  // The same, but it may return a flush too early, so look the commit up again.
-  void await(Committer& committer, const Finding& commit, const Deadline& deadline) {
-    await(committer, commit.earliest, commit.latest, deadline);
+
+  // Runs a wait for the commits up to `last`. If it gives Errc::outcome_unknown, they become orphans.
+  template <class Wait>
+  void noting_doubt(LogPosition last, const Wait& wait) {
+    try {
+      wait();
+    } catch (const Error& error) {
+      if (error.code() == Errc::outcome_unknown) note_doubt(last);
+      throw;
+    } catch (const std::bad_alloc&) {
+      note_doubt(last);
+      throw Error(out_of_memory_);
+    }
   }
 
   // Runs a step that follows the ordering of a commit. Every failure becomes Errc::outcome_unknown, since any other would
@@ -85,22 +98,20 @@ class Outcomes {
   LogPosition ordered_at_open() const { return ordered_at_open_; }
 
  private:
-  void await(Committer& committer, LogPosition position, LogPosition in_doubt, const Deadline& deadline);
   [[noreturn]] void rethrow_as_doubt(LogPosition in_doubt) const;
   void orphan(LogPosition position) const;
   std::atomic<uint64_t>& last_own_doubt() const;
   void adopt_orphans(uint64_t doubts);
   void note_doubt(LogPosition position);
-  void refuse_reader_behind_damage(LogPosition position) const;
 
   const Log& log_;
   const Region& region_;
-  Marks* marks_;
   LogPosition ordered_at_open_{};
 
   Atomic<uint64_t> doubts_seen_{};  // of this process's, over all its handles
   Atomic<uint64_t> doubts_settled_{};
   Atomic<LogPosition> must_see_{};
+  Atomic<LogPosition> acknowledged_{};
   AtomicPair<LogPosition> last_deferred_{};  // and its token
 
   Error out_of_memory_;  // made while there is some. Copying it takes none

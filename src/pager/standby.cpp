@@ -110,7 +110,7 @@ bool wait_until_primary(Pager& pager, const Deadline& deadline) {
   }
 }
 
-Finding await_settled(Pager& pager, const std::function<Finding()>& find, const Deadline& deadline) {
+Finding await_finding(Pager& pager, const std::function<Finding()>& find, const Deadline& deadline) {
   for (;;) {
     const LogPosition seen = pager.confirmed();
     const Finding commit = find();
@@ -133,7 +133,7 @@ void report_lost_deferrals(Pager& pager, const Committer& committer, bool gives_
       // A standby waits for an epoch that it does not know. Nothing more will come to a primary.
       return leads && found.point == Point{} ? Finding{Fate::absent} : found;
     };
-    const Fate fate = await_settled(pager, find, deadline).fate;
+    const Fate fate = await_finding(pager, find, deadline).fate;
     if (fate == Fate::pending) deadline.check(pager.path(), "the cluster to settle earlier deferred commits");
     return fate == Fate::confirmed;
   };
@@ -145,7 +145,7 @@ void await_deferred(Pager& pager, const Deadline& deadline) {
   if (pager.outcomes().deferrals().has_untold_loss()) fail_lost_deferrals(pager);
   if (is_plainly_confirmed(pager.log().region(), pager.outcomes().last_deferred())) return;
   const auto find = [&] { return pager.find(pager.outcomes().last_ticket()); };
-  if (await_settled(pager, find, deadline).fate != Fate::pending) return;
+  if (await_finding(pager, find, deadline).fate != Fate::pending) return;
   if (deadline.interrupted()) fail_unconfirmed(pager.path());
   give_up_on_quorum(pager.log().region());
 }
@@ -153,7 +153,7 @@ void await_deferred(Pager& pager, const Deadline& deadline) {
 // A machine that is restored with its memory can give one point to two commits, so to find it there proves nothing.
 void fail_as_history_says(Pager& pager, Ticket ticket, const Deadline& deadline) {
   const auto find = [&] { return look_up(pager, ticket); };
-  if (pager.outcomes().after_ordering([&] { return await_settled(pager, find, deadline).fate; }) ==
+  if (pager.outcomes().after_ordering([&] { return await_finding(pager, find, deadline).fate; }) ==
       Fate::absent) {
     reached("node.commit_was_lost");
     fail_not_primary(pager.path());

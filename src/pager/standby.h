@@ -20,7 +20,7 @@ RoleInfo proven_role_of(const Log& log);
 bool wait_until_primary(Pager& pager, const Deadline& deadline);
 
 // Returns the first answer of `find` that is not Fate::pending, or its last at the deadline.
-Finding await_settled(Pager& pager, const std::function<Finding()>& find, const Deadline& deadline);
+Finding await_finding(Pager& pager, const std::function<Finding()>& find, const Deadline& deadline);
 // Before a transaction is ordered: Errc::outcome_unknown if it must first hear of lost deferred commits (deferrals.h).
 // One that gives no ticket vouches only for itself, so just the first of those is refused.
 void report_lost_deferrals(Pager& pager, const Committer& committer, bool gives_ticket,

@@ -2,6 +2,7 @@
 
 #include "base/hooks.h"
 #include "log/delta.h"
+#include "pager/settle.h"
 #include "replica/recorder.h"
 #include "shared/confirmed.h"
 #include "tree/root_record.h"
@@ -70,8 +71,7 @@ void Tap::refresh() {
   confirmed_ = {};
   commits_.refresh();
   if (node_settings(region_).has(NodeSettings::copying)) fail_rewritten(pager_);
-  // No recovery would reach those commits, so a crash would take them back.
-  if (pager_.log().reset().is_behind_damage(before.position)) pager_.checkpoint(pager_.deadline());
+  settle_read(pager_, nullptr, before.position, pager_.deadline());
   confirmed_ = {before.position, std::min(before.commit, wharf::confirmed(region_).commit)};
 }
 

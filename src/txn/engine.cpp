@@ -1,10 +1,7 @@
 #include "txn/engine.h"
 
 #include "base/hooks.h"
-#include "commit/quorum_wait.h"
-#include "pager/standby.h"
 #include "shared/confirmed.h"
-#include "shared/holder.h"
 #include "txn/disclosure.h"
 
 namespace wharf::txn {
@@ -125,7 +122,8 @@ void Engine::pin(Workspace& workspace, Mode mode, Fresh fresh) {
         must_see == pager_.outcomes().ordered_at_open() ? first_read_patience_min : 0;
     const Deadline step = deadline.for_step(std::max(deadline.left(), least));
     const std::optional<Error> error =
-        caught([&] { await_read_durable(workspace.lane(), must_see, step); }, Errc::io, Errc::no_space);
+        caught([&] { settle_read(pager_, &workspace.lane().committer(), must_see, step); }, Errc::io,
+               Errc::no_space);
     if (error && !is_flushed_by_another(pager_, must_see, Deadline(least))) throw Error(*error);
     workspace.begin(mode, start);
   }
@@ -160,7 +158,7 @@ void Engine::pin_exclusively(Workspace& workspace, const ExclusiveOptions& optio
   if (!options.tentative) Disclosure(pager_.log().region()).withdraw();
   if (options.sees == Sees::durable ||
       (options.sees == Sees::ordered_for_all && (options.tentative || !try_disclose(workspace))))
-    await_read_durable(workspace.lane(), workspace.position(), usual);
+    settle_read(pager_, &workspace.lane().committer(), workspace.position(), usual);
 }
 
 // A node's confirmations may be taken back, and commits in doubt must be settled.
@@ -171,25 +169,6 @@ bool Engine::try_disclose(Workspace& workspace) {
          pager_.outcomes().must_see() <= confirmed &&
          workspace.lane().unchanged_since(tree::root_page, confirmed) &&
          Disclosure(region).try_disclose(workspace.position());
-}
-
-void Engine::await_read_durable(Lane& lane, LogPosition position, const Deadline& deadline) {
-  if (position <= pager_.confirmed() && !pager_.log().reset().is_behind_damage(position) &&
-      was_rewritten(pager_.log().region(), position) == Rewritten::no)
-    return;
-  reached("txn.await_read_durable");
-  try {
-    lane.committer().await_durable(position, deadline);
-  } catch (const TakenBack&) {
-    fail_not_primary(pager_.path());
-  } catch (const Error& error) {
-    if (error.code() != Errc::outcome_unknown) throw;
-    deadline.check(pager_.path(), "the commits that this transaction must see to become durable",
-                   the_flusher(pager_.log().region()));
-    fail(dynamic_cast<const DoubtOnFullDisk*>(&error) != nullptr ? Errc::no_space : Errc::io, pager_.path(),
-         "this transaction committed nothing, and the commits that it must see could not be made durable: ",
-         error.what());
-  }
 }
 
 void check_position(const Pager& pager, LogPosition position) {

@@ -5,6 +5,7 @@
 
 #include "pager/freshness.h"
 #include "pager/idle_pool.h"
+#include "pager/settle.h"
 #include "txn/large/cleanup.h"
 #include "txn/priority/claims.h"
 #include "txn/workspace.h"
@@ -30,19 +31,8 @@ class Engine {
   WorkspacePtr begin(Mode mode, Fresh fresh, const ExclusiveOptions* options = nullptr);
 
   LogPosition last_deferred() { return pager_.outcomes().last_deferred(); }
-  // For a forked child, which cannot see the shared state: the same, unless the application has been told that it is durable.
-  std::optional<Ticket> last_unconfirmed() {
-    if (last_deferred() <= confirmed_.load()) return std::nullopt;
-    return pager_.outcomes().last_ticket();
-  }
-  void note_confirmed(LogPosition ticket) {
-    pager_.before_confirming();
-    confirmed_.raise(ticket);
-  }
-  // For a caller that has read up to `position` and committed nothing, so no failure is outcome_unknown.
-  void await_read_durable(Lane& lane, LogPosition position, const Deadline& deadline);
   void await_read_durable(Lane& lane, LogPosition position) {
-    await_read_durable(lane, position, pager_.deadline());
+    settle_read(pager_, &lane.committer(), position, pager_.deadline());
   }
 
   Pager& pager() { return pager_; }
@@ -88,7 +78,6 @@ class Engine {
   Claims claims_;
   Cleanup cleanup_;
   SpareBuffers spare_buffers_{pager_.errors()};
-  platform::Atomic<LogPosition> confirmed_{};
   platform::Atomic<Workspace*> spare_{};  // an idle workspace, which one thread gets without a lock
   IdlePool<Workspace> idle_;
 };

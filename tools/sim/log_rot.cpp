@@ -1,6 +1,5 @@
 #include "log_rot.h"
 
-#include "check/shared_state.h"
 #include "log/twin.h"
 #include "world.h"
 
@@ -16,19 +15,6 @@ std::vector<StoredFile*> LogRot::logs() const {
   return logs;
 }
 
-// An onlooker cannot mend, so it may show a record that a killed flusher wrote to one copy alone. That lasts until a
-// session has flushed all that was ordered by then.
-bool LogRot::onlooker_rests_on_one_copy(std::string_view step) {
-  if (step == "onlooker.syncs_tail") awaited_flush_ = UINT64_MAX;
-  const Process& process = world_.scheduler.process();
-  if (awaited_flush_ == 0 || !process.attached || process.looks_on) return awaited_flush_ != 0;
-  if (const StoredFile* const memory = world_.memory_of(process)) {
-    awaited_flush_ = std::min(awaited_flush_, head_of_log(*memory));
-    if (durable_end_of_log(*memory) >= awaited_flush_) awaited_flush_ = 0;
-  }
-  return awaited_flush_ != 0;
-}
-
 void LogRot::at_named_step(std::string_view name) {
   if (world_.plan.rot_one_in == 0) return;
   const bool is_ours = world_.scheduler.process().opening;  // standbys and upgrades have recoveries too
@@ -36,7 +22,7 @@ void LogRot::at_named_step(std::string_view name) {
     is_only_copy_ = true;
   if (is_ours && (name == "recovery.mended" || name == "recovery.tail_was_noted")) is_only_copy_ = false;
   if (is_ours && name == "recovery.begins") may_have_hidden_damage_ = false;
-  if (onlooker_rests_on_one_copy(name) || is_only_copy_) return;
+  if (is_only_copy_) return;
   const auto may_be_between_copies = [](const Process& process) { return process.alive && process.looks_on; };
   const bool changes_copy = is_ours && name == "recovery.mended" && !may_have_hidden_damage_ &&
                             std::ranges::none_of(world_.scheduler.processes(), may_be_between_copies);

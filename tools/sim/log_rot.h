@@ -31,7 +31,6 @@ class LogRot {
 
  private:
   std::vector<StoredFile*> logs() const;
-  bool onlooker_rests_on_one_copy(std::string_view step);
   void rot(StoredFile& log);
 
   World& world_;
@@ -42,7 +41,6 @@ class LogRot {
   // The disk has failed to store the other for a recovery, and none has mended it since. Rot would make both bad.
   bool is_only_copy_ = false;
   bool may_have_hidden_damage_ = false;  // from the last recovery, since it may have come after the read
-  uint64_t awaited_flush_ = 0;           // for an onlooker; 0 if none
 };
 
 }  // namespace wharf::sim

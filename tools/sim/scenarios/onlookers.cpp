@@ -54,6 +54,16 @@ void onlookers_at_the_tail(Plan& plan) {
                  {.step = "onlooker.syncs_tail", .fault = Fault::fail_write_back}};
 }
 
+// A writer dies between the two copies of a flush, one of them looks, and the only copy then rots.
+void onlooker_beside_one_copy(Plan& plan) {
+  onlookers_at_the_tail(plan);
+  plan.processes = 2;
+  plan.rot_one_in = 20;
+  plan.script = {{.step = "flush.before_twin", .fault = Fault::kill, .one_in = 3},
+                 {.step = "onlooker.syncs_tail"},
+                 {.step = "open.recovering", .fault = Fault::cut_power}};
+}
+
 // One sleeps with a record in its hands that is then evicted, and wakes to the note of the next session.
 void onlooker_with_lost_record(Plan& plan) {
   onlookers_at_the_tail(plan);
@@ -118,6 +128,7 @@ Scenarios onlookers_scenarios() {
           {"watching-onlookers", watching_onlookers},
           {"sleeping-onlookers", sleeping_onlookers},
           {"onlookers-at-the-tail", onlookers_at_the_tail},
+          {"onlooker-beside-one-copy", onlooker_beside_one_copy},
           {"onlooker-with-lost-record", onlooker_with_lost_record},
           {"onlookers-after-failed-close", onlookers_after_failed_close},
           {"onlooker-beside-newcomer", onlooker_beside_newcomer},

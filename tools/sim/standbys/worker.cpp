@@ -61,8 +61,15 @@ class NodeClient {
   void act_lightly() {
     if (world_.actions_left >= 0 && presumed_role(database_) == Role::primary && !random_.one_in(3))
       return write(random_.between(6, 13));
+    if (random_.one_in(4)) return ask_for_role();
     const State newest = ledger_.newest_seen();
     checked(database_.snapshot(), newest);
+  }
+
+  // A host that still leads has all that anyone has seen.
+  void ask_for_role() {
+    const State newest = ledger_.newest_seen();
+    if (database_.role().role == Role::primary) checked(database_.snapshot(Freshness::local()), newest);
   }
 
   // A host's chain goes on through undos, copies and old disks.
@@ -179,8 +186,7 @@ class NodeClient {
       const State shown = cluster_.by_quorum ? host_.shown : 0;
       held_ = checked(database_.snapshot(Freshness::local()), shown);
     } else if (random_.one_in(4)) {
-      // A host that still leads has all that anyone has seen.
-      if (database_.role().role == Role::primary) checked(database_.snapshot(Freshness::local()), newest);
+      ask_for_role();
     } else if (random_.one_in(3)) {
       State state = 0;
       database_.update([&](Transaction& transaction) { state = ledger_.check_rows(transaction, table_); });

@@ -22,14 +22,15 @@ bool onlooker_met_unstored_bytes(const World& world, const Error& error, const A
          std::string_view(error.what()).find("the disk failed to store") != std::string_view::npos;
 }
 
-// A flush that stopped between its two copies keeps onlookers out until a writer finishes it.
-bool onlooker_met_one_copy(const World& world, const Error& error) {
+// A flush that stopped between its two copies keeps onlookers out until a writer finishes it. That writer's recovery may come
+// during the call.
+bool onlooker_met_one_copy(const World& world, const Error& error, const Attempt& attempt) {
   const Injector& injector = world.injector;
   const Nanos since = world.recovered_at;
   return world.scheduler.process().looks_on &&
          std::string_view(error.what()).find("has only one copy") != std::string_view::npos &&
-         (injector.longest_calm_since(since) < world.now() - since || injector.killed_since(since) ||
-          injector.io_error_since(since) || injector.disk_full_since(since));
+         (since >= attempt.start || injector.longest_calm_since(since) < world.now() - since ||
+          injector.killed_since(since) || injector.io_error_since(since) || injector.disk_full_since(since));
 }
 
 // A failed call can put the log in doubt. Only a checkpoint and a new generation get past that, and those need room.
@@ -67,7 +68,7 @@ bool excused(World& world, const Error& error, const Attempt& attempt) {
              (attempt.opening && injector.recovery_paused_since(attempt.start)) ||
              (attempt.opening && kept_out_by_paused_holders(world, attempt)) ||
              (attempt.may_wait_for_exclusive && injector.exclusive_paused_since(attempt.start)) ||
-             held_up_by_truncate(world, attempt) || onlooker_met_one_copy(world, error);
+             held_up_by_truncate(world, attempt) || onlooker_met_one_copy(world, error, attempt);
     case Errc::outcome_unknown:  // not for a full disk: a commit makes sure of its space first
       // It may have seen only an earlier epoch.
       if (says_forgotten(error)) return attempt.asks_about_what_was_seen && has_forgotten_epochs(world);
