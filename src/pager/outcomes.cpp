@@ -48,14 +48,20 @@ std::atomic<uint64_t>& Outcomes::last_own_doubt() const {
   return platform::process_mark(region_.header().database_id);
 }
 
-std::optional<uint64_t> Outcomes::unsettled_doubts() {
+std::optional<Outcomes::Doubts> Outcomes::unsettled_doubts() {
   const uint64_t doubts = platform::process_counter().load();
   if (doubts == doubts_settled_.load() || !awaits_relay(region_)) return std::nullopt;
   const LogPosition last = std::min(
       {LogPosition{last_own_doubt().load()}, region_->flush.orphaned.load(), region_->log.head.key()});
-  if (last != no_position && !is_plainly_confirmed(region_, last)) return doubts;
-  note_settled(doubts);
+  if (last > region_->node.doubts_settled_to.load() && !is_plainly_confirmed(region_, last))
+    return Doubts{doubts, last};
+  doubts_settled_.raise(doubts);
   return std::nullopt;
+}
+
+void Outcomes::note_settled(Doubts doubts) {
+  doubts_settled_.raise(doubts.count);
+  region_->node.doubts_settled_to.raise(doubts.last);
 }
 
 // The flush spares other processes a commit that turns up much later.

@@ -91,10 +91,14 @@ class Outcomes {
   DeathWatch& death_watch() { return deaths_; }
   // Call it before taking a snapshot, which must then be at this position or later.
   LogPosition must_see();
-  // The count of this process's doubts, if a commit among them may still await the cluster's word. Pass it on once a
-  // snapshot of the latest commit has begun.
-  std::optional<uint64_t> unsettled_doubts();
-  void note_settled(uint64_t doubts) { doubts_settled_.raise(doubts); }
+  struct Doubts {
+    uint64_t count = 0;
+    LogPosition last{};
+  };
+  // This process's, if a commit among them may still await the cluster's word. Pass them on once a snapshot of the latest
+  // commit has begun.
+  std::optional<Doubts> unsettled_doubts();
+  void note_settled(Doubts doubts);
   LogPosition ordered_at_open() const { return ordered_at_open_; }
 
  private:

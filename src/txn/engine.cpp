@@ -73,11 +73,9 @@ Engine::WorkspacePtr Engine::workspace_for_writing() {
 // An exclusive transaction's round comes before its gate, so that nobody else waits for that.
 Engine::WorkspacePtr Engine::begin(Mode mode, Fresh fresh, const ExclusiveOptions* options) {
   // After outcome_unknown a plain snapshot is taken as the last word, even if it would otherwise be local.
-  std::optional<uint64_t> doubts;
-  if (fresh == Fresh::usual) {
-    if (pager_.options().local_reads) doubts = pager_.outcomes().unsettled_doubts();
-    fresh = pager_.options().local_reads && !doubts ? Fresh::local : Fresh::latest;
-  }
+  const std::optional<Outcomes::Doubts> doubts =
+      fresh >= Fresh::usual && mode != Mode::exclusive ? pager_.outcomes().unsettled_doubts() : std::nullopt;
+  if (fresh == Fresh::usual) fresh = pager_.options().local_reads && !doubts ? Fresh::local : Fresh::latest;
   WorkspacePtr result = mode == Mode::reading ? nullptr : workspace_for_writing();
   const auto take_snapshot = [&] {
     pin_fresh(pager_, fresh, [&]() -> Lane& {

@@ -869,6 +869,19 @@ TEST_F(NodesInDoubt, AReadThatIsLocalByDefaultDoesNotCallTheProcesssCommitAbsent
   for (Database* db : {&earlier, &later}) EXPECT_TRUE(contents_of(db->snapshot())["t"].contains("second"));
 }
 
+TEST_F(NodesInDoubt, OneThatWasUndoneStopsLocalReadsOnlyUntilAnyHandleHasHadARound) {
+  put_in_doubt("undone");
+  fail_over();
+  a().confirm_all();
+  EXPECT_THAT([&] { (void)open_hasty().snapshot(); }, FailsWith(Errc::busy, "latest"));
+  const uint64_t before = a().relay.read_ticket();
+  auto rows = std::async(std::launch::async, [&] { return a().rows(); });
+  ASSERT_TRUE(eventually([&] { return a().relay.read_ticket() > before; }));
+  a().answer_round();
+  EXPECT_EQ(rows.get(), first_rows_);
+  EXPECT_EQ(contents_of(open_hasty().snapshot())["t"], first_rows_);
+}
+
 TEST_F(NodesInDoubt, AnotherProcesssCommitStopsNoLocalRead) {
   put_in_doubt("second");
   a().confirm_all();

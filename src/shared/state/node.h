@@ -66,6 +66,8 @@ struct NodeState {
   alignas(128) Atomic<uint64_t> read_ticket;
   Atomic<uint64_t> released_ticket;
   Atomic<uint64_t> overdue_ticket;  // a hint: the last that `role` gave up waiting for
+  // pager/outcomes.h. A reader raises it after a round, which has had the last word on the commits in doubt up to there.
+  Atomic<LogPosition> doubts_settled_to;
   BellState readers_bell;
   alignas(128) BellState relay_bell;
 
