@@ -6,6 +6,7 @@
 #include "files/file_header.h"
 #include "files/quorum_file.h"
 #include "host/glance.h"
+#include "host/log_end_note.h"
 #include "replica/tap.h"
 
 namespace wharf::cluster {
@@ -234,6 +235,10 @@ Point RealEngine::kept() const {
   return first_.value_or(point_of(replica_->kept()));
 }
 
+Point RealEngine::lost_end() const {
+  return replica_ && !has_history() ? read_log_end(directory_, database_id_) : Point();
+}
+
 // Before a copy replaces an older history, CopyServer checks that by its tag.
 Holds RealEngine::holds(const Point& point) const {
   if (!has_history()) return Holds::no;
@@ -271,7 +276,12 @@ void RealEngine::append(std::span<const Commit> commits) {
 void RealEngine::undo_to(uint64_t number) {
   if (!has_quorum()) throw Parted(last());
   end_spare();
-  refusing([&] { replica_.value().undo_to(number); });
+  refusing([&] {
+    // What follows that commit differs from a later primary's log, and so was never confirmed.
+    const std::optional<replica::Place> goal = replica_.value().place_of(number);
+    note_log_end(directory_, database_id_, goal ? point_of(*goal) : last());
+    replica_->undo_to(number);
+  });
 }
 
 void RealEngine::confirm(uint64_t number) {
@@ -350,6 +360,7 @@ bool RealEngine::take_part(const CopyPart& part) try {
 
 void RealEngine::install_copy() {
   if (copies_) copies_->forget_landmarks();
+  if (has_quorum() && has_history()) note_log_end(directory_, database_id_, last());
   receiver().install_into(replica_.value());
   receiver_.reset();
 }

@@ -72,6 +72,7 @@ class RealEngine final : public Engine {
   uint64_t durable() const override { return has_history() ? replica_->durable() : 0; }
   Point confirmed() const override { return has_history() ? point_of(replica_->confirmed()) : Point(); }
   Point kept() const override;
+  Point lost_end() const override;
   Holds holds(const Point& point) const override;
   std::vector<Commit> read_commits(uint64_t after, size_t bytes_max) const override;
   void append(std::span<const Commit> commits) override;

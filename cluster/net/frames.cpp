@@ -28,7 +28,8 @@ auto fields(Value& v) {
   if constexpr (Is<Value, CopyCursor>) return std::tie(v.point, v.offset);
   if constexpr (Is<Value, CopyWish>) return std::tie(v.at, v.basis);
   if constexpr (Is<Value, CopyPart>) return std::tie(v.at, v.bytes, v.is_last);
-  if constexpr (Is<Value, Stance>) return std::tie(v.session, v.promise, v.restless, v.is_empty);
+  if constexpr (Is<Value, Stance>)
+    return std::tie(v.session, v.promise, v.restless, v.is_empty, v.lapsed, v.resumed);
   if constexpr (Is<Value, Pulse>) return std::tie(v.beat, v.echo, v.wants_echo, v.stance);
   if constexpr (Is<Value, Append>)
     return std::tie(v.epoch, v.round, v.after, v.commits, v.kept, v.confirmed, v.last, v.read_ticket,

@@ -7,13 +7,13 @@ namespace wharf::cluster {
 NLOHMANN_JSON_SERIALIZE_ENUM(Duty, {{Duty::vote, "vote"}, {Duty::follow, "follow"}, {Duty::leave, "leave"}})
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Point, epoch, number, digest)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, address, duty, session, vouched)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Report, last, sure)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Report, last, sure, lost_end)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Record, members, sessions, opened, opener, voters, epoch, reports, primary,
                                    next_voters, preferred, removed)
 
 namespace {
 
-// Releases before 0.8 wrote format 1, which lacks `removed`. They refuse any other, and so elect nobody beside newer relays.
+// Releases before 0.8 wrote format 1, which lacks `removed` and `lost_end`. They refuse any other, and so elect nobody beside newer relays.
 constexpr int record_format = 2;
 
 // Converting any other number would round it, or be undefined.
@@ -48,7 +48,10 @@ std::string encode_record(const Record& record) try {
 
 Record decode_record(std::string_view text) try {
   auto json = nlohmann::json::parse(text, admit_whole_numbers);
-  if (json.at("format") == 1) json.update({{"format", record_format}, {"removed", Names()}});
+  if (json.at("format") == 1) {
+    json.update({{"format", record_format}, {"removed", Names()}});
+    for (nlohmann::json& report : json.at("reports")) report["lost_end"] = Point();
+  }
   if (const int format = json.at("format"); format != record_format)
     throw Refused("the cluster's record has format " + std::to_string(format) +
                   ", which this release cannot read");

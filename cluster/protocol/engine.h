@@ -28,6 +28,9 @@ class Engine {
   virtual Point confirmed() const = 0;
   // The log has every commit after this one.
   virtual Point kept() const = 0;
+  // While `last` is all zeroes since an undo or a copy has failed: a point that is no earlier than any confirmed commit that the
+  // log had. It is durable. All zeroes if there is none.
+  virtual Point lost_end() const = 0;
   virtual Holds holds(const Point& point) const = 0;
 
   // The commits after a number, synced or not: as many as fit, but at least one. None if there is none, or if

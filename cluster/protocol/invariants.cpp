@@ -17,6 +17,7 @@ void Node::check_invariants() const {
           "a node with no session has no role");
   require(writes_ == Writes::forbidden || (leader && leader->is_open()), "only an open primary has writers");
   require(writes_ != Writes::allowed || leader->voters().size() > 1, "no commit rests on one disk");
+  require(session_.resumed_epoch == 0 || !session_.sure, "a session that was resumed is never sure");
   if (output_.etcd && output_.etcd->change) check_change(*output_.etcd->change);
   if (!leader) return;
   require(!session_.follower && !session_.spare_follower, "a primary follows nobody");

@@ -14,6 +14,9 @@ struct Stance {
   uint64_t promise = 0;
   bool restless = false;  // it has waited long enough for a primary
   bool is_empty = false;  // it needs a copy before it could vote
+  // See resumption.cpp: its own session that it wants to resume, and those that it knows may have been.
+  uint64_t lapsed = 0;
+  std::vector<uint64_t> resumed;
 
   bool operator==(const Stance&) const = default;
 };

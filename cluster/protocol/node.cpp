@@ -53,10 +53,11 @@ Output Node::step(Time now) {
   if (now - complained_at_ >= trouble_lasts) complaint_.clear();
   check_history(context);
   check_links(context);
+  resume_session(context);
   end_spare_if_outdated();
   lead(context);
   if (auto& follower = session_.follower) {
-    session_.sure = session_.sure || follower->has_caught_up(*engine_);
+    session_.sure = session_.sure || (session_.resumed_epoch == 0 && follower->has_caught_up(*engine_));
     follower->step(context, session_.sure, links_.is_usable(follower->primary()));
   }
   if (auto& follower = session_.spare_follower)
@@ -67,7 +68,12 @@ Output Node::step(Time now) {
   // Pulses go first, since a peer ignores the rest until one has told it of this session.
   auto& messages = output_.messages;
   const auto others = std::ssize(messages);
-  links_.send_pulses(context, {session_.id, session_.promise, is_restless(now), !has_history_});
+  links_.send_pulses(context, {.session = session_.id,
+                               .promise = session_.promise,
+                               .restless = is_restless(now),
+                               .is_empty = !has_history_,
+                               .lapsed = session_to_resume(now),
+                               .resumed = {resumed_.begin(), resumed_.end()}});
   std::rotate(messages.begin(), messages.begin() + others, messages.end());
   return std::exchange(output_, {});
 }
@@ -105,7 +111,10 @@ void Node::dispatch(const Context& context, const Name& peer, const Message& mes
     if (session_.leader) session_.leader->was_refused(context, peer);
     return;
   }
-  if (const auto* pulse = std::get_if<Pulse>(&message)) links_.receive(peer, *pulse, context.now);
+  if (const auto* pulse = std::get_if<Pulse>(&message)) {
+    links_.receive(peer, *pulse, context.now);
+    hear_of_resumptions(peer, pulse->stance);
+  }
   if (!links_.is_usable(peer)) return;
   promise(context, links_.stance_of(peer).promise);
 
@@ -128,6 +137,7 @@ void Node::dispatch(const Context& context, const Name& peer, const Message& mes
 void Node::follow(const Context& context, const Name& peer, const Append& append) {
   if (append.epoch < session_.promise) return;
   promise(context, append.epoch);
+  if (session_.resumed_epoch != 0 && session_.resumed_epoch != append.epoch) return;
   auto& follower = is_spare(peer) ? session_.spare_follower : session_.follower;
   if (session_.leader || (follower && follower->primary() != peer))
     throw Refused("epoch " + std::to_string(append.epoch) + " has two primaries, so etcd has lost data");
@@ -197,8 +207,9 @@ void Node::check_links(const Context& context) {
   // Its spare's links may have outlasted a pause, and can then prove the new ones. A new session would need etcd.
   if (!since) since = context.now;
   const bool has_spare = session_.leader && session_.leader->is_open() && spares_beat_ != 0;
-  if (!has_spare || context.now - *since >= settings_.silence)
-    end_session(context, "it has lost all its links");
+  if (has_spare && context.now - *since < settings_.silence) return;
+  note_lapse();
+  end_session(context, "it has lost all its links");
 }
 
 void Node::learn(const Context& context, const StoredRecord& stored) {
@@ -211,6 +222,7 @@ void Node::learn(const Context& context, const StoredRecord& stored) {
 
   const auto self = next.members.find(name_);
   if (self != next.members.end() && self->second.session == session_.id) return promise(context, next.epoch);
+  if (session_.resumed_epoch != 0) return leave_session(context, "etcd is back, so it begins a new one");
   leave_session(context, self == next.members.end()
                              ? "it was removed from the cluster"
                              : "a later one has its name, so the machine was restored or has a twin");
@@ -220,6 +232,7 @@ void Node::learn(const Context& context, const StoredRecord& stored) {
 void Node::begin_session(const Context& context, uint64_t asked_at_beat) {
   session_ = {.id = record().sessions};
   has_had_session_ = true;
+  lapsed_.reset();
   links_.trust_until(asked_at_beat);
   promise(context, record().epoch);
   // A primary sends before it syncs. To go on after a crash, it would give one number to two commits.
@@ -243,6 +256,7 @@ void Node::promise(const Context& context, uint64_t epoch) {
   set_writes(Writes::forbidden);
   session_ = {.id = session_.id,
               .sure = session_.sure,
+              .resumed_epoch = session_.resumed_epoch,
               .promise = epoch,
               .promise_beat = links_.mark(),
               .promised_at = context.now,

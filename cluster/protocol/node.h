@@ -39,9 +39,10 @@ class Node final : public LinkedNode {
   struct Session {
     uint64_t id = 0;
     bool sure = false;
-    uint64_t promise = 0;       // it takes nothing from a lower epoch
-    uint64_t promise_beat = 0;  // a report needs this proven
-    uint64_t spent_epoch = 0;   // it may not start to lead this one
+    uint64_t resumed_epoch = 0;  // if it went on without etcd, the only one that it may follow
+    uint64_t promise = 0;        // it takes nothing from a lower epoch
+    uint64_t promise_beat = 0;   // a report needs this proven
+    uint64_t spent_epoch = 0;    // it may not start to lead this one
     Time promised_at{};
     Time calm_at{};  // when it last heard the primary, or saw the election move
     std::optional<Leader> leader;
@@ -51,6 +52,11 @@ class Node final : public LinkedNode {
     std::optional<Plan> plan;
     std::optional<Time> handing_over_since;
     std::optional<Time> unlinked_since;
+  };
+
+  struct Lapse {
+    uint64_t session = 0;
+    uint64_t epoch = 0;
   };
 
   void dispatch(const Context& context, const Name& peer, const Message& message) override;
@@ -89,11 +95,20 @@ class Node final : public LinkedNode {
   bool may_take_office(Time now) const;
   bool wants_new_epoch(Time now) const;
 
+  // In resumption.cpp.
+  void note_lapse();
+  uint64_t session_to_resume(Time now) const;
+  void hear_of_resumptions(const Name& peer, const Stance& stance);
+  void resume_session(const Context& context);
+  std::optional<Record> propose_end_of_resumed() const;
+
   // In invariants.cpp. They throw BrokenInvariant.
   void check_invariants() const;
   void check_change(const Record& next) const;
 
   Session session_;
+  std::optional<Lapse> lapsed_;  // its last session, if that may be resumed
+  std::set<uint64_t> resumed_;   // sessions, of any member, that must end before this node reports
   Hints hints_;
   bool has_had_session_ = false;  // since when it may hear of an epoch sooner from a peer than from etcd
   bool has_history_ = false;
@@ -106,6 +121,7 @@ class Node final : public LinkedNode {
   bool awaits_etcd_ = false;
   bool etcd_has_failed_ = false;  // the last time that it was asked
   uint64_t asked_at_beat_ = 0;    // the last before the request under way
+  Time asked_at_{};
   bool asks_for_session_ = false;
   Time etcd_retry_at_{};
   Time etcd_poll_at_{};

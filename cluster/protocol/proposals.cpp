@@ -21,7 +21,10 @@ void Node::ask_etcd(const Context& context) {
   std::optional<Record> change;
   if (session_.id == 0) {
     change = propose_session(context);
-  } else if (record().epoch == session_.promise) {
+  } else {
+    change = propose_end_of_resumed();
+  }
+  if (!change && session_.id != 0 && session_.resumed_epoch == 0 && record().epoch == session_.promise) {
     change = session_.leader ? propose_as_leader(context, *session_.leader) : propose_as_voter(context);
   }
   if (!change && context.now < etcd_poll_at_) return;
@@ -29,6 +32,7 @@ void Node::ask_etcd(const Context& context) {
   output_.etcd = {std::move(change), stored_.revision};
   awaits_etcd_ = true;
   asked_at_beat_ = links_.last_beat();
+  asked_at_ = context.now;
   const bool election_is_young = status().role == Role::electing && !is_restless(context.now);
   etcd_poll_at_ = context.now + (election_is_young ? settings_.tick() : settings_.etcd_poll);
 }
@@ -97,7 +101,9 @@ bool Node::wants_to_step_down(const Context& context, const Leader& leader) cons
 std::optional<Record> Node::propose_as_voter(const Context& context) const {
   if (!record().voters.contains(name_) || !is_whole()) return std::nullopt;
   if (may_report(context.now))
-    return changed(record(), [&](Record& next) { next.reports[name_] = {engine_->last(), session_.sure}; });
+    return changed(record(), [&](Record& next) {
+      next.reports[name_] = {engine_->last(), session_.sure, engine_->lost_end()};
+    });
   if (record().reports.contains(name_) && has_forked()) {
     Record withdrawn = record();
     withdrawn.reports[name_] = {.last = engine_->confirmed()};
@@ -153,7 +159,7 @@ std::optional<Names> Node::with_majority(Names voters, const Names& present, Emp
 bool Node::has_forked() const {
   const Point last = engine_->last();
   const auto differs = [&](const auto& each) {
-    const Point& theirs = each.second.last;
+    const Point& theirs = each.second.last == Point() ? each.second.lost_end : each.second.last;
     return theirs.epoch == last.epoch && theirs.number <= last.number && engine_->holds(theirs) == Holds::no;
   };
   return record().opener == name_ && std::ranges::any_of(record().reports, differs);

@@ -25,6 +25,12 @@ void check_another_may_vote(const Record& record, const Name& name) {
     throw Refused("'" + name + "' is the last member that may vote; add another first");
 }
 
+bool most_lack_logs(const Record& record) {
+  return most_of(record.voters, [&](const Name& name) {
+    return record.reports.contains(name) && record.reports_empty_disk(name);
+  });
+}
+
 // The reports of all the voters include a whole quorum, of which somebody has not forgotten. Failing that, the sure
 // ones count if the other voters are no quorum. So of two voters one is enough, and of four, two.
 // The last primary is enough if it is sure, since it synced each commit before that was confirmed.
@@ -35,7 +41,7 @@ Names counted_reports(const Record& record) {
   for (const auto& [name, report] : record.reports) {
     all.insert(name);
     if (report.sure || record.members.at(name).vouched) sure.insert(name);
-    if (record.reports_empty_disk(name)) ++empty;
+    if (record.reports_empty_disk(name) && report.lost_end == Point()) ++empty;
   }
   const size_t majority = majority_of(record.voters.size());
   if (all == record.voters && empty < majority) return all;
@@ -70,6 +76,10 @@ Names Record::winners() const {
   Names names = counted_reports(*this);
   auto best = opened.rank();  // a log that ends before this has certainly lost commits
   for (const Name& name : names) best = std::max(best, reports.at(name).last.rank());
+  // The other logs then lack a quorum's word, and a witness stands in for the log that it has lost.
+  if (most_lack_logs(*this)) {
+    for (const Name& name : names) best = std::max(best, reports.at(name).lost_end.rank());
+  }
   std::erase_if(names, [&](const Name& name) { return reports.at(name).last.rank() < best; });
   return names;
 }

@@ -38,6 +38,7 @@ struct Member {
 struct Report {
   Point last;
   bool sure = false;  // it holds whatever its earlier sessions helped to confirm
+  Point lost_end;     // as in Engine. With one, a voter that has no log is a *witness*
 
   bool operator==(const Report&) const = default;
 };

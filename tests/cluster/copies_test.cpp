@@ -253,6 +253,7 @@ class CopiesAfterDamage : public Copies {
 
 TEST_F(CopiesAfterDamage, BringEveryPageOnceTheStandbysTailCannotBeTakenBack) {
   give_standby_a_tail_on_a_damaged_page();
+  const Point end = standby_->last();
   fill("more", "second");
   primary_.start();
   EXPECT_THAT(refusal_of([&] { copy_the_rest(); }), HasSubstr("takes a fresh copy"));
@@ -260,6 +261,7 @@ TEST_F(CopiesAfterDamage, BringEveryPageOnceTheStandbysTailCannotBeTakenBack) {
 
   standby_.start();
   EXPECT_EQ(standby_->last(), Point());
+  EXPECT_EQ(standby_->lost_end(), end);
   Database reader = open_standby_briefly();
   EXPECT_THROW((void)reader.snapshot(), Error);
   copy_the_rest();
@@ -280,6 +282,7 @@ TEST_F(CopiesAfterDamage, ShowNoStateThatIsOlderThanTheStandbyHadConfirmed) {
   catch_up();
   give_standby_a_tail_on_a_damaged_page();
   EXPECT_THAT(refusal_of([&] { standby_->undo_to(shown.number); }), HasSubstr("takes a fresh copy"));
+  EXPECT_EQ(standby_->lost_end(), shown);
   while (standby_->last() == Point()) copy_parts(1);
   ASSERT_EQ(standby_->last().number, copied);
 

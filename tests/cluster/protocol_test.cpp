@@ -757,10 +757,61 @@ TEST_F(Protocol, ARelayThatWakesCallsNoElection) {
   }
 }
 
+TEST_F(Protocol, TwoHostsThatAwaitCopiesElectTheThirdOnlyIfItHasAllThatTheyHad) {
+  const StandIn old_disk = a.engine;
+  ASSERT_TRUE(commits(a, 3));
+  const StandIn whole_disk = a.engine;
+  for (Host* host : {&b, &c}) host->engine.lose_history();
+  for (Host* host : {&b, &c}) world.cut_power(*host);
+  world.replace_disk(a, old_disk);
+  for (auto& [name, host] : world.hosts) world.start(host);
+  EXPECT_FALSE(elects());
+  world.replace_disk(a, whole_disk);
+  world.start(a);
+  ASSERT_TRUE(elects());
+  expect_all_level();
+}
+
+TEST_F(Protocol, StandbysThatArePausedInTurnGoOnWhileEtcdIsDown) {
+  for (auto& [name, host] : world.hosts) host.reaches_etcd = false;
+  for (Host* host : {&b, &c, &b}) {
+    host->is_paused = true;
+    world.run_for(2s);
+    world.resume(*host);
+    world.run_for(2s);
+    EXPECT_TRUE(commits(a) && reads(b) && reads(c));
+    EXPECT_FALSE(host->node.value().status().sure);
+  }
+  for (auto& [name, host] : world.hosts) host.reaches_etcd = true;
+  expect_all_level();
+  world.cut_power(*world.primary());
+  EXPECT_TRUE(elects(1s));
+}
+
+TEST_F(Protocol, AReportFromBeforeARestoreDoesNotCountOnceItsSessionHasResumed) {
+  world.run_for(1s);
+  const Machine image = b;
+  a.deaf_to = c.deaf_to = {"b"};
+  a.reaches_etcd = c.reaches_etcd = false;
+  world.edit_record([](Record& record) { record.raise_epoch(); });
+  ASSERT_TRUE(world.run_until([&] { return world.record().reports.contains("b"); }, 1s));
+  b.reaches_etcd = false;
+  world.restore(b, image);
+  world.heal_network();
+  ASSERT_TRUE(world.run_until([&] { return b.notes.find("without etcd") != std::string::npos; }));
+  world.run_for(200ms);
+  commit_without_c_and_lose_a();
+  c.reaches_etcd = true;
+  EXPECT_FALSE(elects());
+  a.reaches_etcd = b.reaches_etcd = true;
+  world.start(a);
+  expect_all_level();
+}
+
 TEST(Simulator, ASeedReplaysAndAFewReachEveryFaultAndRemedy) {
   EXPECT_EQ(run_seed(1), run_seed(1));
   Names reached;
-  constexpr size_t faults_and_remedies = 22 + 5;
+  constexpr size_t faults_and_remedies = 24 + 6;
   for (uint64_t seed = 1; seed <= 50 && reached.size() < faults_and_remedies; ++seed) {
     for (const auto& [name, count] : run_seed(seed)) {
       if (count > 0) reached.insert(name);

@@ -124,10 +124,17 @@ void StandIn::lose_power(uint64_t spared) {
   recovered.log_ = std::move(log_);
   recovered.log_.resize(std::min<uint64_t>(recovered.log_.size(), durable_ + spared));
   if (spared == 0) recovered.log_.insert(recovered.log_.end(), undone_.begin(), undone_.end());
+  recovered.lost_end_ = lost_end_;
   recovered.kept_ = kept_;
   recovered.durable_ = recovered.log_.size();
   recovered.confirmed_ = recovered.durably_confirmed_ = durably_confirmed_;
   *this = std::move(recovered);
+}
+
+void StandIn::lose_history() {
+  StandIn empty;
+  empty.lost_end_ = last();
+  *this = std::move(empty);
 }
 
 std::string StandIn::save() const {

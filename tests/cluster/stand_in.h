@@ -17,6 +17,7 @@ class StandIn final : public Engine {
   uint64_t durable() const override { return durable_; }
   Point confirmed() const override { return point_at(confirmed_); }
   Point kept() const override { return point_at(kept_); }
+  Point lost_end() const override { return log_.empty() ? lost_end_ : Point(); }
   Holds holds(const Point& point) const override;
   std::vector<Commit> read_commits(uint64_t after, size_t bytes_max) const override;
   void append(std::span<const Commit> commits) override;
@@ -47,6 +48,7 @@ class StandIn final : public Engine {
   void keep_only(uint64_t commits);
   // Recovers from a power cut that spared this many of the commits that were not synced.
   void lose_power(uint64_t spared);
+  void lose_history();  // as when a copy fails half-way
   // What is durable, as the text of a file.
   std::string save() const;
   static StandIn load(const std::string& text);
@@ -57,6 +59,7 @@ class StandIn final : public Engine {
   std::string text_of(uint64_t commits) const;
 
   std::vector<Commit> log_;  // from commit 1; those up to kept_ stand for the main file
+  Point lost_end_;
   uint64_t kept_ = 0;
   uint64_t confirmed_ = 0;
   uint64_t durable_ = 0;

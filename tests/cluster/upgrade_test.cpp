@@ -67,6 +67,14 @@ TEST(Upgrade, TheFirstChangeTakesInTheRemovedHostsAndShutsOldRelaysOutOfTheRecor
               AllOf(HasSubstr("header"), Not(HasSubstr("kvs"))));
 }
 
+TEST(Upgrade, ARecordThatWasLeftInTheMiddleOfAnElectionIsRead) {
+  std::string text = old_record;
+  const std::string named = R"("primary":"a","reports":{})";
+  text.replace(text.find(named), named.size(),
+               R"("primary":"","reports":{"b":{"last":{"digest":5,"epoch":9,"number":8},"sure":true}})");
+  EXPECT_TRUE(decode_record(text).reports.at("b") == (Report{{9, 8, 5}, true}));
+}
+
 // Greets whoever calls as a relay of 0.7.3 would, and calls that address too.
 class OldRelay {
  public:

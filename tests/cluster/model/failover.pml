@@ -8,12 +8,14 @@
  *   LOSSES            how often a node may forget what it had synced. The next does so only once the last is sure again
  *   MEMORY            0: it comes back with an earlier disk, or an empty one. 1: with an earlier disk and its memory,
  *                     and nobody else forgets while its image is kept. 2: the same, but others may lose their disks meanwhile
- *   CHANGES           1: the voters may change in any election
+ *   CHANGES           1: the voters may change in any election. 2: instead, a restored standby may resume its session without etcd.
+ *                     3 or 4: so may one or two that have only lost their links
  *   CLIENTS           1: there is a fresh reader. 2: there is a waiting committer
  *   BUG               plants one of the mistakes below
  *
  * Taken as right: etcd's transactions, a node's own log, the undo of pages, and that a machine which is restored with
- * its memory finds all its links dead, that to etcd too. Such a machine is a "ghost" here, until it begins a new session. */
+ * its memory finds all its links dead, that to etcd too. Such a machine is a "ghost" here, until it begins a new session.
+ * A witness needs no step of its own: it is a node that reports its log, and then never leads. */
 #define NO_FENCE 1                 /* a node takes commits from an epoch below its promise */
 #define SESSION_SKIPS_ETCD 2       /* a session takes its promise from the disk */
 #define END_READ_BEFORE_PROMISE 3  /* and a commit is appended in between */
@@ -43,7 +45,11 @@
 #define NO_ROUND_AFTER_SYNC 27     /* a primary's own sync counts at once */
 #define LINKS_OUTLIVE_RESTORE 28   /* no mistake, but an open bug: a restored standby's links are still alive */
 #define UNSURE_OPENER_ELECTS 29     /* the last primary's report is enough though it has restarted */
+#define RESUMED_REPORT_STANDS 30    /* a voter reports though a session that may have resumed is still in etcd */
+#define PRIMARY_ALONE_RESUMES 31    /* a session resumes without the other standby's consent */
 
+#define RESUMES (CHANGES >= 2)
+#define LAPSES (CHANGES - 2)
 #ifndef BUG
 #define BUG 0
 #endif
@@ -59,16 +65,18 @@
 #define OPEN 3
 
 /* A commit is twice its epoch, plus 1 if it reuses a number. Its number is its place in the log. Comparing two
- * digests is comparing the logs up to there. A session is sure once it has `needs` commits, the last of this epoch. */
-typedef Node { byte log[L]; byte end, durable, confirmed, promise, role, needs, early, proven; bit sure, ghost };
+ * digests is comparing the logs up to there. A session is sure once it has `needs` commits, the last of this epoch.
+ * `resumed` is the epoch that it follows without etcd, and `owes` the nodes whose sessions it must end before it reports.
+ * `outdated` is 1 if etcd has a later session of its name, and 2 if a primary has also heard of that. */
+typedef Node { byte log[L]; byte end, durable, confirmed, promise, role, needs, early, proven, resumed, owes, outdated; bit sure, ghost };
 /* All that was ever sent in one epoch. */
-typedef Wire { byte log[L]; byte end, first, confirmed, voters; byte ack[3] };
+typedef Wire { byte log[L]; byte end, first, confirmed, voters, listed; byte ack[3]; byte consents[3] };
 Node n[4];                                                     /* the last is an image of node `imaged` */
 Wire w[EPOCHS + 1];
 byte epoch = 1, voters = 7, reported, sure_reports, opener; bool named; byte report[3];   /* etcd */
 bool opened[EPOCHS + 1];                                       /* its answers, which may come late */
 byte truth[L]; byte known;                                     /* all that anybody was shown */
-byte commits, losses, reused, undone, imaged = NOBODY, hurt = NOBODY, forgot = NOBODY;
+byte commits, losses, lapses, reused, undone, imaged = NOBODY, hurt = NOBODY, forgot = NOBODY;
 byte round_node, round_epoch, round_heard, read_needs;         /* one fresh read */
 byte wait_node, wait_number, wait_commit;                      /* one committer */
 hidden byte k, m, common;
@@ -104,7 +112,8 @@ inline tidy() {  /* forgets what can no longer matter, to keep the search small 
           w[k].voters = (w[k].voters != 0) :: else fi;
     if :: k < n[0].promise && k < n[1].promise && k < n[2].promise && (n[3].promise == 0 || k < n[3].promise) &&
           !bug(NO_FENCE) && !bug(SESSION_SKIPS_ETCD) ->
-          for (m : 0 .. L - 1) { w[k].log[m] = 0 }; w[k].end = 0; w[k].confirmed = 0; w[k].voters = 0 :: else fi
+          for (m : 0 .. L - 1) { w[k].log[m] = 0 }; w[k].end = 0; w[k].confirmed = 0; w[k].voters = 0;
+          w[k].listed = 0; for (m : 0 .. 2) { w[k].consents[m] = 0 } :: else fi
   }; skip
 }
 inline become_sure(i) { n[i].sure = 1; n[i].needs = 0; hurt = (hurt == i && !n[i].ghost -> NOBODY : hurt) }
@@ -117,7 +126,8 @@ inline order(i, again) {  /* it is sent before it is synced */
 }
 #define same(a, b) (bug(MATCH_BY_NUMBER) || a == b || bug(MATCH_WITHOUT_DIGEST) && a / 2 == b / 2)
 inline follow(i, e) {  /* one message from epoch e's primary: one that shows a fork, or else the next commit */
-  common = 0;
+  common = 0; n[i].owes = n[i].owes | w[e].listed;
+  if :: imaged == i && n[3].outdated == 1 && n[i].outdated == 0 -> n[3].outdated = 2 :: else fi;
   do :: common < n[i].end && common < w[e].end && same(n[i].log[common], w[e].log[common]) -> common++ :: else -> break od;
   if :: bug(UNDO_TO_CONFIRMED) && (n[i].promise < e || n[i].role != STANDBY) -> common = n[i].confirmed :: else fi;
   if
@@ -129,12 +139,13 @@ inline follow(i, e) {  /* one message from epoch e's primary: one that shows a f
      if :: n[i].end < w[e].end -> n[i].log[n[i].end] = w[e].log[n[i].end]; n[i].end++ :: else fi;
      if :: !bug(ACK_BEFORE_SYNC) -> n[i].durable = n[i].end :: else fi;
      if :: is_led(e) && n[i].end >= w[e].first && n[i].end > w[e].ack[i] -> w[e].ack[i] = n[i].end :: else fi;
-     if :: n[i].end >= n[i].needs && last_epoch(i) == e -> become_sure(i) :: else fi;
+     if :: n[i].end >= n[i].needs && last_epoch(i) == e && !n[i].resumed -> become_sure(i) :: else fi;
      m = (w[e].confirmed < n[i].durable -> w[e].confirmed : n[i].durable);
      if :: m > n[i].confirmed -> n[i].confirmed = m; reveal(i) :: else fi
   fi; tidy()
 }
-#define hears(i, e) (linked(i) && w[e].voters != 0 && (n[i].promise <= e || bug(NO_FENCE)) && !leads(i, e))
+#define hears(i, e) (linked(i) && w[e].voters != 0 && (n[i].promise <= e || bug(NO_FENCE)) && !leads(i, e) && \
+  (n[i].resumed == 0 || n[i].resumed == e))
 
 /* The reports that count are all of them once every voter has reported, and until then the sure ones if every majority has one of them,
  * or the last primary is among them. */
@@ -162,12 +173,14 @@ inline copy(to, from) {
   for (k : 0 .. L - 1) { n[to].log[k] = n[from].log[k] };
   n[to].end = n[from].end; n[to].durable = n[from].durable; n[to].confirmed = n[from].confirmed;
   if
-  :: MEMORY -> n[to].promise = n[from].promise; n[to].role = n[from].role; n[to].needs = n[from].needs; n[to].sure = n[from].sure
+  :: MEMORY -> n[to].promise = n[from].promise; n[to].role = n[from].role; n[to].needs = n[from].needs; n[to].sure = n[from].sure;
+     n[to].resumed = n[from].resumed; n[to].owes = n[from].owes; n[to].outdated = n[from].outdated
   :: else -> m = n[to].durable; cut(to, m)
   fi
 }
 inline drop_image() {
-  imaged = NOBODY; cut(3, 0); n[3].confirmed = 0; n[3].promise = 0; n[3].role = STANDBY; n[3].needs = 0; n[3].sure = 0
+  imaged = NOBODY; cut(3, 0); n[3].confirmed = 0; n[3].promise = 0; n[3].role = STANDBY; n[3].needs = 0; n[3].sure = 0;
+  n[3].resumed = 0; n[3].owes = 0; n[3].outdated = 0
 }
 inline count_loss(i) {
   losses++; hurt = i;
@@ -175,12 +188,18 @@ inline count_loss(i) {
   if :: bug(REACH_AFTER_LOSS) && n[i].end < known -> forgot = i :: else fi;
   if :: round_node == i -> round_epoch = 0; round_node = 0; round_heard = 0; read_needs = 0 :: else fi
 }
+inline end_session(d) {  /* in etcd */
+  reported = reported & ~only(d); sure_reports = sure_reports & ~only(d); report[d] = 0;
+  if :: RESUMES && imaged == d && n[3].outdated == 0 -> n[3].outdated = 1 :: else fi
+}
 /* A node does nothing between two sessions, so the end of one and the start of the next are one step. */
 inline new_session(i, stays_sure) {
   n[i].role = STANDBY; n[i].ghost = 0; n[i].proven = 0; n[i].early = 0; n[i].sure = stays_sure;
   n[i].promise = (bug(SESSION_SKIPS_ETCD) -> last_epoch(i) : epoch);
   n[i].needs = (bug(SURE_TOO_SOON) -> 0 : mine(i).end);
-  reported = reported & ~only(i); sure_reports = sure_reports & ~only(i); report[i] = 0;
+  end_session(i); n[i].resumed = 0; n[i].owes = 0; n[i].outdated = 0;
+  for (k : 0 .. 3) { n[k].owes = n[k].owes & ~only(i) };
+  for (k : 1 .. EPOCHS) { w[k].listed = w[k].listed & ~only(i); w[k].consents[i] = 0 };
   if :: imaged == i && n[3].role == REPORTED -> n[3].role = STANDBY :: else fi;  /* etcd refuses an earlier session */
   reveal(i); tidy()
 }
@@ -191,14 +210,15 @@ end: do
   /* The election. */
   :: d_step { bug(END_READ_BEFORE_PROMISE) && n[i].promise < epoch -> n[i].early = rank(i) }
   :: d_step { n[i].promise < epoch -> promise_to(i, epoch); n[i].durable = n[i].end; tidy() }
-  :: d_step { n[i].promise == epoch && !named && (voters & ~reported & only(i)) && (!n[i].ghost || bug(GHOST_VOTES)) ->
+  :: d_step { n[i].promise == epoch && !named && (voters & ~reported & only(i)) && (!n[i].ghost || bug(GHOST_VOTES)) &&
+       !n[i].resumed && !n[i].outdated && !(n[i].owes & only(i)) && (n[i].owes == 0 || bug(RESUMED_REPORT_STANDS)) ->
        reported = reported | only(i); sure_reports = sure_reports | n[i].sure << i; n[i].role = REPORTED;
        n[i].durable = n[i].end; report[i] = (n[i].early -> n[i].early : rank(i)); n[i].early = 0 }
   :: d_step { stands(i) && forked(i) -> report[i] = 0 }
   :: d_step { wins(i) -> lead(i, voters) }
-  :: d_step { CHANGES && wins(i) -> lead(i, 7) }
-  :: d_step { CHANGES && wins(i) -> lead(i, (only(i) | only((i + 1) % 3))) }
-  :: d_step { CHANGES && !LOSSES && wins(i) -> lead(i, only(i)) }  /* which takes no writes */
+  :: d_step { CHANGES == 1 && wins(i) -> lead(i, 7) }
+  :: d_step { CHANGES == 1 && wins(i) -> lead(i, (only(i) | only((i + 1) % 3))) }
+  :: d_step { CHANGES == 1 && !LOSSES && wins(i) -> lead(i, only(i)) }  /* which takes no writes */
   :: d_step { n[i].role == LEADING && quorum_has(i, mine(i).first) && epoch == n[i].promise ->
        voters = mine(i).voters; opened[epoch] = true; opener = i }
   :: d_step { n[i].role == LEADING && quorum_has(i, mine(i).first) && (opened[n[i].promise] || bug(OPENS_WITHOUT_ETCD)) ->
@@ -223,12 +243,29 @@ end: do
 #if EPOCHS >= 4
   :: d_step { hears(i, 4) -> follow(i, 4) }
 #endif
+#if RESUMES
+  /* Without etcd. The primary lists a session, the others consent, and each ends that session before its next report. */
+#define each_other(step) :: d_step { step(((i + 1) % 3)) } :: d_step { step(((i + 2) % 3)) }
+#define list(d) n[i].role == OPEN && linked(i) && n[d].ghost && n[d].outdated < 2 && !(mine(i).listed & only(d)) -> \
+       mine(i).listed = mine(i).listed | only(d); n[i].owes = n[i].owes | only(d); mine(i).consents[d] = only(i)
+#define consent(d) linked(i) && (mine(i).listed & only(d)) && !(mine(i).consents[d] & only(i)) -> \
+       n[i].owes = n[i].owes | only(d); mine(i).consents[d] = mine(i).consents[d] | only(i)
+#define pay(d) (n[i].owes & only(d)) && n[i].promise == epoch && !named -> n[i].owes = n[i].owes & ~only(d); \
+       if :: n[d].outdated == 0 -> end_session(d); n[d].outdated = 1; n[d].role = STANDBY :: else fi
+  :: d_step { LAPSES && n[i].role == STANDBY && !n[i].ghost && lapses < LAPSES -> lapses++; n[i].ghost = 1 }  /* it only lost its links */
+  each_other(list)
+  each_other(consent)
+  each_other(pay)
+  :: d_step { n[i].role == STANDBY && n[i].outdated < 2 && n[i].ghost && (mine(i).listed & only(i)) &&
+       ((mine(i).consents[i] | only(i)) == 7 || bug(PRIMARY_ALONE_RESUMES)) ->
+       n[i].ghost = 0; n[i].sure = 0; n[i].resumed = n[i].promise }
+#endif
   /* Faults: a power cut, which also ends a ghost; taking an image; going back to it; and an empty disk. */
   :: d_step { m = n[i].durable; cut(i, m);
        if :: bug(RECOVERY_CONFIRMS_ALL) -> n[i].confirmed = n[i].end :: else fi;
        if :: bug(RESUMES_EPOCH) && n[i].role == OPEN -> reused = 1 :: else -> new_session(i, 0) fi }
   :: d_step { (may_lose(i) || MEMORY != 1 && losses < LOSSES) && imaged == NOBODY && !n[i].ghost &&
-       (i < 2 || CHANGES || losses) ->  /* 1 and 2 begin alike */
+       (i < 2 || CHANGES == 1 || losses) ->  /* 1 and 2 begin alike */
        imaged = i; copy(3, i); skip }
   :: d_step { may_lose(i) && imaged == i -> copy(i, 3); count_loss(i);
        if :: MEMORY -> n[i].ghost = !(bug(LINKS_OUTLIVE_RESTORE) && n[i].role == STANDBY); n[i].proven = (n[i].role >= LEADING -> n[i].durable : 0); tidy() :: else -> new_session(i, bug(OLD_DISK_VOTES)) fi }

@@ -12,16 +12,18 @@ constexpr size_t waiting_clients_max = 40;  // of each kind, on one host
 
 // Some seeds are given to orders of events that a free mixture of faults seldom reaches, since they need sessions
 // that outlast one fault after another.
-enum class Focus { none, elections, old_disks, restores, spares };
+enum class Focus { none, elections, old_disks, restores, spares, resumptions };
 
 Focus focus_of(uint64_t seed) {
   if (seed % 8 == 1) return Focus::spares;
+  if (seed % 16 == 2) return Focus::resumptions;
   if (seed % 8 == 3) return Focus::elections;
   if (seed % 8 == 5) return Focus::old_disks;
   return seed % 8 == 7 ? Focus::restores : Focus::none;
 }
 
 Settings settings_of(uint64_t seed) {
+  if (focus_of(seed) == Focus::resumptions) return {.link_timeout = 300ms, .absence = 60s};
   if (focus_of(seed) != Focus::none)
     return {.silence = 120ms, .link_timeout = 5s, .absence = 60s, .message_bytes = 1, .window_bytes = 1};
   wharf::test::Random random(wharf::test::mix(seed, 2));
@@ -60,6 +62,10 @@ class Run {
     if (focus_of(seed) == Focus::elections) focus_on({&Run::depose, &Run::raise_epoch});
     if (focus_of(seed) == Focus::old_disks) focus_on({&Run::depose, &Run::put_back_disk});
     if (focus_of(seed) == Focus::restores) focus_on({&Run::depose, &Run::restore});
+    if (focus_of(seed) == Focus::resumptions) {
+      focus_on({&Run::cut_links_and_etcd, &Run::restore_after_report});
+      ambush_odds_ = 0;
+    }
     hands_over_ = focus_of(seed) == Focus::spares && seed / 8 % 2 == 0;
     if (focus_of(seed) == Focus::spares) focus_on({&Run::pause_relay, &Run::restore, &Run::leave_with_spare});
     if (!hands_over_) return;
@@ -83,6 +89,7 @@ class Run {
       counts_["commits"] += host.commits_acknowledged;
       counts_["fresh reads"] += host.reads_answered;
       counts_["rewinds"] += occurrences(host.notes, "rewinding");
+      counts_["sessions resumed"] += occurrences(host.notes, "without etcd");
       counts_["copies"] += occurrences(host.notes, "copied");
     }
     return counts_;
@@ -281,6 +288,36 @@ class Run {
                        [this, &host, image] { world_.restore(host, image); });
   }
 
+  void keep_from_etcd(Host& host, Time span) {
+    host.reaches_etcd = false;
+    world_.after(span, [&host] { host.reaches_etcd = true; });
+  }
+
+  bool cut_links_and_etcd(Host& host) {
+    keep_from_etcd(host, evenly_up_to(3s));
+    for (auto& [name, other] : world_.hosts) part(host, other, evenly_up_to(1s));
+    return true;
+  }
+
+  // A standby alone hears of an election, reports, and forgets that. It may then help to confirm what another standby misses.
+  bool restore_after_report(Host& host) {
+    Host* primary = world_.primary();
+    if (primary == nullptr || primary == &host || !host.node || world_.record().voters.size() < 3)
+      return false;
+    for (auto& [name, other] : world_.hosts) {
+      if (&other == &host) continue;
+      deafen(other, host.name, 290ms);
+      keep_from_etcd(other, &other == primary ? 3s : 1500ms);
+      world_.after(1200ms, [this, primary, &other = other] { part(*primary, other, 1500ms); });
+    }
+    world_.after(290ms, [this, &host, image = Machine(host)] {
+      if (!may_forget(host)) return;
+      world_.restore(host, image);
+      keep_from_etcd(host, 3s);
+    });
+    return raise_epoch(host);
+  }
+
   bool raise_epoch(Host& /*host*/) {
     world_.edit_record([](Record& record) { record.raise_epoch(); });
     return true;
@@ -350,7 +387,7 @@ class Run {
     return true;
   }
 
-  static constexpr std::array<Fault, 22> faults{{
+  static constexpr std::array<Fault, 24> faults{{
       {"kills", &Run::kill},
       {"power cuts", &Run::cut_power},
       {"power cuts of all", &Run::cut_all_power},
@@ -368,6 +405,8 @@ class Run {
       {"old disks", &Run::put_back_disk},
       {"empty disks", &Run::empty_disk},
       {"restores with memory", &Run::restore},
+      {"restores after a report", &Run::restore_after_report},
+      {"cuts from peers and etcd", &Run::cut_links_and_etcd},
       {"needless elections", &Run::raise_epoch},
       {"deposed primaries", &Run::depose},
       {"hosts left with a spare", &Run::leave_with_spare},
