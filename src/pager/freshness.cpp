@@ -2,6 +2,7 @@
 
 #include "base/hooks.h"
 #include "commit/quorum_wait.h"
+#include "files/quorum_file.h"
 #include "pager/standby.h"
 #include "platform/output.h"
 #include "shared/confirmed.h"
@@ -10,6 +11,37 @@ namespace wharf {
 namespace {
 
 constexpr platform::Nanos onlookers_nap = 2 * platform::millisecond;
+
+bool opens_any_files(const Pager& pager) {
+  return pager.options().read_only && pager.options().local_reads;
+}
+
+void await_members_files(const Pager& pager, bool is_relay) {
+  const Region& region = pager.log().region();
+  if (is_in_quorum(region)) return;
+  const FileSet& files = pager.files();
+  const std::optional<uint64_t> id = read_quorum_file(files.path(), &files.main());
+  if (!id && !is_quorum_required(files.path())) return;
+  if (id == unreadable_id)
+    fail_in_quorums_place(
+        Errc::incompatible, files.path(),
+        "holds files that are not that member's. This user cannot read its quorum file; give "
+        "that the database's rights");
+  if (id && *id != region.header().database_id)
+    fail_in_quorums_place(Errc::incompatible, files.path(),
+                          "holds another database; move that to another name");
+  for (const Deadline deadline = pager.deadline(); !is_relay && !is_in_quorum(region);
+       platform::sleep_for(deadline.nap(Deadline::poll_interval))) {
+    deadline.check_interrupted(pager.path(), "the relay");
+    pager.log().catch_up();
+    if (deadline.passed()) {
+      if (!id) fail_for_lack_of_quorum(Errc::busy, files.path(), "these files are in no quorum");
+      fail_in_quorums_place(
+          Errc::busy, files.path(),
+          "holds files from before that quorum; start wharf-relay, which brings them up to date");
+    }
+  }
+}
 
 [[noreturn]] void fail_cannot_ask(const Pager& pager, std::string_view what) {
   fail(Errc::busy, pager.path(), "a reader without write access cannot ask ", what,
@@ -78,6 +110,21 @@ void await_at_least(Pager& pager, const Freshness& freshness) {
 }
 
 }  // namespace
+
+bool await_membership(const Pager& pager, const Location& location) {
+  if (!opens_any_files(pager)) return await_members_files(pager, location.is_for_relay), true;
+  const FileSet& files = pager.files();
+  return is_in_quorum(pager.log().region()) ||
+         !(read_quorum_file(files.path(), &files.main()) || is_quorum_required(files.path()));
+}
+
+void await_membership_for_final_answer(const Pager& pager) {
+  if (opens_any_files(pager)) await_members_files(pager, false);
+  const Region& region = pager.log().region();
+  if (node_settings(region).is_member())
+    pager.log().catch_up();  // the relay may have gone since an onlooker's last look
+  if (node_mode(region) == NodeMode::shut_primary) WriteGate(pager.log()).await_roll_call(pager.deadline());
+}
 
 uint64_t ask_for_round(const Region& region) {
   const uint64_t ticket = region->node.read_ticket.fetch_add(1) + 1;

@@ -20,6 +20,13 @@ enum class Fresh {
   settled,        // that, and every commit that is in doubt and may yet be confirmed
 };
 
+// For an open. Files from before the quorum whose place they have (files/quorum_file.h) would answer by themselves, so it
+// waits until the relay has made them a standby. Only that, and a read-only handle with local reads, may open them sooner. False
+// if such a handle has.
+bool await_membership(const Pager& pager, const Location& location);
+// That handle waits here instead, before it reads with any freshness but Fresh::any, or is told that a commit was lost.
+void await_membership_for_final_answer(const Pager& pager);
+
 // Returns once a snapshot at *confirmed* would be Fresh::latest. Errc::busy at the deadline, or at once for an onlooker where that
 // takes a round, since it cannot ask for one.
 void await_latest(const Pager& pager, const Deadline& deadline);
@@ -33,6 +40,7 @@ bool is_fresh_for_onlooker(const Pager& pager, const Lane& lane, Fresh fresh, co
 template <class Pin>
 void pin_fresh(const Pager& pager, Fresh fresh, const Pin& pin) {
   if (fresh == Fresh::usual) fresh = pager.options().local_reads ? Fresh::local : Fresh::latest;
+  if (fresh == Fresh::local && pager.lacked_membership()) await_membership_for_final_answer(pager);
   if (pager.log().is_followed()) {
     for (const Deadline deadline = pager.deadline(); !is_fresh_for_onlooker(pager, pin(), fresh, deadline);) {
     }

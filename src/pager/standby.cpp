@@ -2,43 +2,11 @@
 
 #include "base/hooks.h"
 #include "commit/quorum_wait.h"
-#include "files/quorum_file.h"
 #include "pager/freshness.h"
 #include "shared/confirmed.h"
 
 namespace wharf {
 namespace {
-
-bool opens_any_files(const Pager& pager) {
-  return pager.options().read_only && pager.options().local_reads;
-}
-
-void await_members_files(const Pager& pager, bool is_relay) {
-  const Region& region = pager.log().region();
-  if (is_in_quorum(region)) return;
-  const FileSet& files = pager.files();
-  const std::optional<uint64_t> id = read_quorum_file(files.path(), &files.main());
-  if (!id && !is_quorum_required(files.path())) return;
-  if (id == unreadable_id)
-    fail_in_quorums_place(
-        Errc::incompatible, files.path(),
-        "holds files that are not that member's. This user cannot read its quorum file; give "
-        "that the database's rights");
-  if (id && *id != region.header().database_id)
-    fail_in_quorums_place(Errc::incompatible, files.path(),
-                          "holds another database; move that to another name");
-  for (const Deadline deadline = pager.deadline(); !is_relay && !is_in_quorum(region);
-       platform::sleep_for(deadline.nap(Deadline::poll_interval))) {
-    deadline.check_interrupted(pager.path(), "the relay");
-    pager.log().catch_up();
-    if (deadline.passed()) {
-      if (!id) fail_for_lack_of_quorum(Errc::busy, files.path(), "these files are in no quorum");
-      fail_in_quorums_place(
-          Errc::busy, files.path(),
-          "holds files from before that quorum; start wharf-relay, which brings them up to date");
-    }
-  }
-}
 
 Finding look_up(Pager& pager, Ticket ticket) {
   return pager.ask_history([&](const History& history) { return history.find_token(ticket.token); });
@@ -54,18 +22,6 @@ Finding look_up(Pager& pager, Ticket ticket) {
 }
 
 }  // namespace
-
-void await_membership(const Pager& pager, const Location& location) {
-  if (!opens_any_files(pager)) await_members_files(pager, location.is_for_relay);
-}
-
-void await_membership_for_final_answer(const Pager& pager) {
-  if (opens_any_files(pager)) await_members_files(pager, false);
-  const Region& region = pager.log().region();
-  if (node_settings(region).is_member())
-    pager.log().catch_up();  // the relay may have gone since an onlooker's last look
-  if (node_mode(region) == NodeMode::shut_primary) WriteGate(pager.log()).await_roll_call(pager.deadline());
-}
 
 RoleInfo role_of(const Log& log) {
   log.catch_up();
@@ -90,7 +46,7 @@ RoleInfo role_of(const Log& log) {
 
 // A quorum's primary that is cut off, or whose relay is dead, is not told that it was replaced. But it gets no round.
 RoleInfo proven_role_of(const Log& log) {
-  const RoleInfo before = role_of(log);
+  RoleInfo before = role_of(log);
   if (before.role != Role::primary || !before.by_quorum) return before;
   const bool is_answered = is_round_answered(log.region());
   RoleInfo info = role_of(log);

@@ -8,12 +8,6 @@
 
 namespace wharf {
 
-// For an open. Files from before the quorum whose place they have (files/quorum_file.h) would answer by themselves, so it
-// waits until the relay has made them a standby. Only that, and a reader who asks for what is here, may have them sooner.
-void await_membership(const Pager& pager, const Location& location);
-// That reader waits here instead, before it is told which commit is the latest, or that one was lost.
-void await_membership_for_final_answer(const Pager& pager);
-
 RoleInfo role_of(const Log& log);  // as far as this host knows
 // The same, but a quorum's primary counts as a standby unless a majority still follows it. That takes a round.
 RoleInfo proven_role_of(const Log& log);

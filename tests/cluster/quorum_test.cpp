@@ -390,8 +390,9 @@ TEST_F(OldFiles, AnswerNobodyAtAMembersNameUntilTheyHaveCaughtUp) {
     std::filesystem::remove_all(a_.home());
     put_back(stage);
     expect_refusal(Errc::busy, "from before that quorum");
-    EXPECT_TRUE(
-        Database::open(a_.path(), {.read_only = true, .local_reads = true}).snapshot().find_table("order"));
+    EXPECT_TRUE(Database::open(a_.path(), {.read_only = true, .local_reads = true})
+                    .snapshot(Freshness::at_least(Ticket()))
+                    .find_table("order"));
 
     auto early_reader = std::async([&, known = ledger_.newest()] {
       Snapshot snapshot = a_.open().snapshot();
@@ -414,6 +415,7 @@ TEST_F(OldFiles, GiveALocalReaderNoFinalAnswerUntilTheyHaveCaughtUp) {
     Database reader = Database::open(a_.path(), {.read_only = true, .timeout = 500ms, .local_reads = true});
     const auto is_refused = testing::ThrowsMessage<Error>(HasSubstr("from before that quorum"));
     EXPECT_THAT([&] { return reader.snapshot(Freshness::latest()); }, is_refused);
+    EXPECT_THAT([&] { return reader.snapshot(); }, is_refused);
     EXPECT_THAT([&] { return reader.holds(confirmed); }, is_refused);
 
     Database patient = Database::open(a_.path(), {.read_only = true, .local_reads = true});

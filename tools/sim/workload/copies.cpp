@@ -52,6 +52,7 @@ void FileCopies::put_back(const Copy& copy) {
   if (copy.epoch != world_.history.epoch()) world_.count("", "copies_put_back");
   replace_files(world_, database_path, copy.files);
   world_.live_blocks = {};
+  world_.copy_put_back_at = world_.now();
   world_.has_ordered_a_commit = copy.has_ordered_a_commit;
   world_.log_rot.put_back(copy.rotting_copy);
   world_.archivist.put_back(copy.may_have_log_kept);

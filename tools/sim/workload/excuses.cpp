@@ -30,7 +30,8 @@ bool onlooker_met_one_copy(const World& world, const Error& error, const Attempt
   return world.scheduler.process().looks_on &&
          std::string_view(error.what()).find("has only one copy") != std::string_view::npos &&
          (since >= attempt.start || injector.longest_calm_since(since) < world.now() - since ||
-          injector.killed_since(since) || injector.io_error_since(since) || injector.disk_full_since(since));
+          injector.killed_since(since) || injector.io_error_since(since) || injector.disk_full_since(since) ||
+          world.copy_put_back_at >= since);
 }
 
 // A failed call can put the log in doubt. Only a checkpoint and a new generation get past that, and those need room.
