@@ -20,6 +20,6 @@ The relay asks for that round as it starts. Nothing new is stored or shared.
 
 **Cost.** A host that crashed or was stopped under load gives no local snapshot until its relay reaches a primary. `at_least`, a local backup and a salvage still read it. Commits cost no more, which they would with a sync for each confirmation.
 
-**What stays.** An onlooker, a local backup and the feed's status go by the log, so they can show less than other handles have. So can a host whose disk was put back.
+**What stayed,** until [0.8.0 made every local read wait for a round](../modes-and-settling.md). An onlooker, a local backup and the feed's status go by the log, so they can show less than other handles have. So can a host whose disk was put back.
 The script `standbys/onlooker-goes-back-after-a-crash` shows the onlooker. No cure was tried. An onlooker would have to refuse whenever the log ends in commits that it does not show as confirmed.
 From reading, so can one that crashes a second time between undoing its tail for a copy and catching up.

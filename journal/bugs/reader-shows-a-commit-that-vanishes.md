@@ -1,6 +1,6 @@
 # A reader that cannot write shows a commit that later vanishes
 
-Models found this, in the simulator and under load. It is open. Scripts: `admitted/onlooker-shows-a-commit-with-one-copy` and `admitted/backup-of-a-read-only-disk-has-a-lost-commit`.
+Models found this, in the simulator and under load. It was open until 0.8.0, which [refuses after all](../modes-and-settling.md#onlookers).
 
 ## No answer is right
 
