@@ -10,7 +10,7 @@ Nothing new is stored, so the watch is also right on a file that an earlier rele
 
 **Cost.** One read of the header when the stamps show no change. After a restore every watch gives `possible` once, changed or not.
 
-**Still open.** A restore cannot know the positions of a file whose header is damaged, or of one that was moved away or is replaced by a rename afterwards. A position of such a file gives `possible` or is refused, unless the new file's latest session to commit has run past it. Each session's first commit stamps the root page, so the next one ends the miss.
-That is rare, since a restore starts at one of 2^24 generations. `operator/watch-misses-a-restore-under-another-name` picks two restores that start close together. A cure needs positions that name their database, and none was tried.
+**What that left.** A restore cannot know the positions of a file whose header is damaged, or of one that was moved away or is replaced by a rename afterwards. If the new file's session had run past such a position, the watch missed the change.
+[A watch now trusts only positions that its log has](../watches-and-other-histories.md), which replaced the test of the root page.
 
 **Tests.** `WatchOfASpare.MissesNoIncrement` and `WatchOfASpare.MissesNoRollbackOfAFileThatWasClosedOrCrashed`.

@@ -6,6 +6,9 @@
 // does. For such a commit it compares the rows under those leaves before and after. So a neighbour's change
 // does not wake the caller, and a change that was undone does. Where a checkpoint has got there first, the
 // leaves' stamps decide, and may raise a false alarm.
+//
+// A caller's position is only a number, which a copy or a restored file may have given out too. So a watch begins there only
+// if the log shows that this history has that very position. Otherwise it begins at no position, and a change is possible.
 #include "ops/watch.h"
 
 #include <algorithm>
@@ -14,7 +17,6 @@
 #include "api/state.h"
 #include "base/hooks.h"
 #include "history/tokens.h"
-#include "ops/backup_format.h"
 #include "shared/confirmed.h"
 #include "shared/page_alarms.h"
 #include "tree/cursor.h"
@@ -57,6 +59,18 @@ class Commits {
   }
 
   bool is_lost() const { return is_lost_; }
+
+  // Whether the first record begins at `begin`, or opens the generation that follows it. Call it before `next`.
+  bool leads_on_from(LogPosition begin) {
+    if (unread_.empty() || is_lost_) return false;
+    bool follows = true;
+    unless_lost([&] {
+      if (unread_.front().begin == begin) return read_stretch();
+      const std::optional<SegmentHeader> header = log_.header_of(generation_of(unread_.front().begin));
+      follows = header && header->opening.previous_end == begin;
+    });
+    return follows && !is_lost_;
+  }
 
  private:
   void read_stretch() {
@@ -164,8 +178,6 @@ class Sight {
     return std::ranges::any_of(telltales(), [&](PageId id) { return lane_->read(id).stamp() >= position; });
   }
 
-  LogPosition root_stamp() { return lane_->read(tree::root_page).stamp(); }
-
   // Whether the commit that leads from here to `after` changed the rows.
   bool changed_by(const Commit& commit, Sight& after) {
     if (!shape().exists() || !after.shape().exists()) return shape().exists() != after.shape().exists();
@@ -242,7 +254,7 @@ class RowWatch final : public Watch {
     if (!before_) open_sights();
     after_->let_go();
     const LogPosition since = std::exchange(seen_, before_->move_to_newest());
-    const bool possible = before_->touched_since(since) || (since < seen_ && is_as_restored());
+    const bool possible = before_->touched_since(since);
     if (!possible) take_stock();
     return {possible ? Change::Kind::possible : Change::Kind::none, number_of(seen_)};
   }
@@ -260,14 +272,6 @@ class RowWatch final : public Watch {
   void open_sights() {
     after_ = std::make_unique<Sight>(pager_, table_, txn::view_of(keys_));
     before_ = std::make_unique<Sight>(pager_, table_, txn::view_of(keys_));
-  }
-
-  // A restore keeps its source's stamps, which say nothing of the file that it replaced. The first commit after it stamps
-  // the root page, above all of that file's positions.
-  bool is_as_restored() {
-    const std::optional<Origin> origin =
-        read_origin(pager_.files().main(), pager_.log().region().header().database_id);
-    return origin && before_->root_stamp() <= LogPosition{origin->position};
   }
 
   // Whether `before_` has the rows as they are at `seen_`.
@@ -351,6 +355,19 @@ class RowWatch final : public Watch {
   LogPosition seen_;
 };
 
+// Whether a record begins or ends there, as far as the log still says. Before a session's first commit, so does the last commit.
+bool has_position(const Log& log, LogPosition position) {
+  const Region& region = log.region();
+  const LogPosition end = confirmed(region).position;
+  if (position == end) return true;
+  if (end == region.header().floor) return position == region->history.inherited.load();
+  return position < end && Commits(log, position, end).leads_on_from(position);
+}
+
+LogPosition vouched_for(const Pager& pager, LogPosition position) {
+  return has_position(pager.log(), position) ? position : no_position;
+}
+
 // A position between that commit and the next, or no_position if the log no longer has one, or they share a record.
 LogPosition position_after(const Log& log, CommitNumber number) {
   const LogPoint end = confirmed(log.region());
@@ -372,9 +389,10 @@ Change wait(Database& database, Position from, std::chrono::nanoseconds timeout,
   Pager& pager = Database::State::engine_behind(database).pager();
   if (is_token(from)) database.wait({from});
   const LogPosition after = position_for(database, from);
-  const std::unique_ptr<Watch> watch = make_watch(pager, after);
+  txn::check_position(pager, after);
   const Deadline deadline(timeout.count(), &pager.options().interrupted);
   if (after > pager.confirmed()) pager.lane()->committer().await_durable(after, pager.deadline());
+  const std::unique_ptr<Watch> watch = make_watch(pager, after);
   for (;;) {
     pager.files().check_is_current();
     const Change change = watch->catch_up();
@@ -391,15 +409,13 @@ Change wait(Database& database, Position from, std::chrono::nanoseconds timeout,
 }  // namespace
 
 std::unique_ptr<Watch> watch_commits(Pager& pager, LogPosition after) {
-  txn::check_position(pager, after);
-  return std::make_unique<CommitWatch>(pager, after);
+  return std::make_unique<CommitWatch>(pager, vouched_for(pager, after));
 }
 
 std::unique_ptr<Watch> watch_rows(Pager& pager, Table table, const Range& keys, LogPosition after) {
   if (txn::view_of(keys).empty())
     fail(Errc::invalid_argument, pager.path(), "the range to watch holds no key");
-  txn::check_position(pager, after);
-  return std::make_unique<RowWatch>(pager, table, keys, after);
+  return std::make_unique<RowWatch>(pager, table, keys, vouched_for(pager, after));
 }
 
 // The C and Python interfaces give out a ticket as its token.

@@ -27,7 +27,7 @@ class Watch {
   virtual void travel_light() {}
 };
 
-// `after` must be confirmed by the time of the first `catch_up`.
+// `after` must be confirmed.
 std::unique_ptr<Watch> watch_commits(Pager& pager, LogPosition after);
 std::unique_ptr<Watch> watch_rows(Pager& pager, Table table, const Range& keys, LogPosition after);
 std::unique_ptr<Watch> watch_feed(Pager& pager, Point after);

@@ -1,3 +1,5 @@
+#include "ops/watch.h"
+
 #include "api/state.h"
 #include "operations/fixture.h"
 #include "txn/large/drain.h"
@@ -116,8 +118,21 @@ TEST_F(Watch, MissesNothingAcrossACheckpointOrAReopening) {
   set(key_of(5), patterned(100, 5));
   reopen();
   EXPECT_EQ(look(Range::prefix(key_of(5)), before).kind, Kind::possible);
-  EXPECT_FALSE(look(Range::prefix(key_of(1900)), before));
+  const Change elsewhere = look(Range::prefix(key_of(1900)), before);
+  EXPECT_EQ(elsewhere.kind, Kind::possible);  // the position might be another history's
+  EXPECT_FALSE(look(Range::prefix(key_of(1900)), elsewhere.position));
   EXPECT_TRUE(wait_for_commit(db(), before, 0s));
+}
+
+TEST_F(Watch, ThatIsUnderWayStaysQuietAcrossACheckpointOfOtherLeaves) {
+  load(numbered_rows(2000, 100));
+  Pager& pager = Database::State::engine_behind(db()).pager();
+  const auto near = ops::watch_rows(pager, table_, Range::prefix(key_of(5)), LogPosition{position()});
+  const auto far = ops::watch_rows(pager, table_, Range::prefix(key_of(1900)), LogPosition{position()});
+  set(key_of(5), "changed");
+  db().checkpoint();
+  EXPECT_TRUE(near->catch_up());
+  EXPECT_FALSE(far->catch_up());
 }
 
 class WatchOfASpare : public Watch {
@@ -175,6 +190,34 @@ TEST_F(WatchOfASpare, MissesNoRollbackOfAFileThatWasClosedOrCrashed) {
     if (round % 3 == 0) put_rows(Database::open(spare()), "other", {{"key", "value"}});
     expect_possible(Database::open(spare()), *seen);
   }
+}
+
+// Another history's positions lie anywhere among this one's, or between its generations.
+TEST_F(Watch, VouchesOnlyForPositionsThatItsLogHas) {
+  const Position before = position();
+  std::set<Position> own{before};
+  for (uint64_t row = 0; row < 5; ++row) own.insert(set(key_of(row), patterned(100, row)));
+  const Range keys = Range::prefix("never written");
+  for (const Position seen : own) EXPECT_EQ(look(keys, seen).kind, Kind::none);
+  for (const Position seen : own) {
+    if (seen == *own.rbegin()) continue;
+    EXPECT_EQ(look(keys, seen + 8).kind, Kind::possible);
+    EXPECT_EQ(wait_for_commit(db(), seen + 8, 0s).kind, Kind::possible);
+  }
+}
+
+TEST_F(WatchOfASpare, MissesNoChangeOfACopyThatIsPutBack) {
+  const std::string copy = read_file(spare());
+  const Position floor = Database::open(spare()).snapshot().position();
+  put_rows(Database::open(spare()), "main", {{"key", "undone"}});
+  write_file(spare(), copy);
+  Database reader = Database::open(spare());
+  put_rows(reader, "other", {{"key", "value"}});
+  const Position opened = reader.snapshot().position();
+  put_rows(reader, "other", {{"key", "again"}});
+  reader.checkpoint();
+  // The undone session may have given out any of these.
+  for (const Position seen : {floor + 8, opened + 8, opened + 16}) expect_possible(reader, seen);
 }
 
 TEST_F(WatchOfASpare, IsQuietAcrossAReopening) {
