@@ -66,6 +66,12 @@ Schema with_stored_readiness(Snapshot& snapshot, Table catalogue, Schema schema)
   return schema;
 }
 
+Table catalogue_for(Snapshot& snapshot, std::string_view name) {
+  const std::optional<Table> catalogue = snapshot.find_table(catalogue_name);
+  if (!catalogue) fail_undefined(name);
+  return *catalogue;
+}
+
 }  // namespace
 
 Schema decode_schema(std::string_view name, Bytes row) {
@@ -123,6 +129,14 @@ void store_schema(Transaction& transaction, const Schema& schema) {
   for (const Index& index : schema.indexes) transaction.create_table(index_table_name(schema, index));
 }
 
+Records::State::State(Snapshot& snapshot, std::string_view name, std::vector<std::string> known_columns)
+    : catalogue_(catalogue_for(snapshot, name)),
+      name_(name),
+      rows_table_name_(rows_table_name(name_)),
+      known_columns_(std::move(known_columns)) {
+  layout(snapshot);
+}
+
 Records::State::~State() {
   for (const Seen* seen = latest_; seen != nullptr;) delete std::exchange(seen, seen->earlier);
 }
@@ -136,7 +150,15 @@ const std::shared_ptr<const Layout>& Records::State::layout(Snapshot& snapshot) 
     if (seen->stored == *stored && seen->layout->rows == rows) return seen->layout;
   }
   auto added = std::make_unique<Seen>(Seen{std::string(*stored), nullptr, latest_});
-  added->layout = std::make_shared<Layout>(locate(snapshot, decode_schema(name_, added->stored)));
+  Layout layout = locate(snapshot, decode_schema(name_, added->stored));
+  if (known_columns_.empty()) {  // only in the constructor
+    for (const Column& column : layout.columns) known_columns_.push_back(column.name);
+  }
+  for (size_t place = 0; place < layout.columns.size(); ++place) {
+    if (std::ranges::find(known_columns_, layout.columns[place].name) == known_columns_.end())
+      layout.unknown_columns.push_back(place);
+  }
+  added->layout = std::make_shared<Layout>(std::move(layout));
   while (!latest_.compare_exchange_weak(added->earlier, added.get())) continue;
   return added.release()->layout;
 }

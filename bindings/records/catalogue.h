@@ -19,6 +19,8 @@ struct Layout : Schema {
   Table rows;
   std::vector<Table> index_tables;
   std::set<size_t> salvaged;  // the indexes that were ready until a salvage doubted them
+  std::vector<size_t>
+      unknown_columns;  // the places of those that the program does not know, which its `put` keeps
 };
 
 Schema decode_schema(std::string_view name, Bytes row);
@@ -27,8 +29,8 @@ void store_schema(Transaction& transaction, const Schema& schema);  // creates t
 
 class [[gnu::visibility("hidden")]] Records::State {
  public:
-  State(Table catalogue, std::string_view name)
-      : catalogue_(catalogue), name_(name), rows_table_name_(rows_table_name(name_)) {}
+  // With no `known_columns`, the program is taken to know those that the table has in `snapshot`.
+  State(Snapshot & snapshot, std::string_view name, std::vector<std::string> known_columns = {});
   State(const State&) = delete;
   State& operator=(const State&) = delete;
   ~State();
@@ -49,6 +51,7 @@ class [[gnu::visibility("hidden")]] Records::State {
   Table catalogue_;
   std::string name_;
   std::string rows_table_name_;
+  std::vector<std::string> known_columns_;
   std::atomic<const Seen*> latest_ = nullptr;
 };
 

@@ -208,7 +208,10 @@ Defined apply_definition(const Schema& existing, std::string_view definition) {
   Definition read = Parser(existing, definition).read();
   Defined defined{existing};
   Schema& schema = defined.schema;
-  for (Column& column : read.columns) add_column(schema, existing, std::move(column));
+  for (Column& column : read.columns) {
+    if (!read.keys.empty()) defined.known_columns.push_back(column.name);
+    add_column(schema, existing, std::move(column));
+  }
   set_key(schema, read.keys);
   for (const Names& names : read.expiries) set_expiry(schema, names);
   for (const auto& [names, unique] : read.indexes) {

@@ -30,7 +30,8 @@ std::optional<Stored> read_live(Snapshot& snapshot, const Layout& layout, Key& k
   return record;
 }
 
-void assign(const Schema& schema, Values& values, Fields& fields) {
+// Returns which columns were given.
+std::vector<bool> assign(const Schema& schema, Values& values, Fields& fields) {
   std::vector<bool> is_given(values.size());
   for (auto& [column, value] : fields) {
     const size_t place = schema.place_of(column);
@@ -38,6 +39,7 @@ void assign(const Schema& schema, Values& values, Fields& fields) {
     is_given[place] = true;
     values[place] = as_type_of(schema, schema.columns[place], std::move(value));
   }
+  return is_given;
 }
 
 void check_nulls(const Schema& schema, const Values& values) {
@@ -52,18 +54,26 @@ Record store(Transaction& transaction, const std::shared_ptr<const Layout>& layo
   Stored now;
   now.values.reserve(layout->columns.size());
   for (const Column& column : layout->columns) now.values.push_back(column.default_value);
-  assign(*layout, now.values, fields);
+  const std::vector<bool> is_given = assign(*layout, now.values, fields);
+  std::vector<size_t> kept;
+  for (const size_t place : layout->unknown_columns) {
+    if (replaces && !is_given[place]) kept.push_back(place);
+  }
   const size_t first = layout->key.at(0);
   const bool needs_id = layout->key.size() == 1 && layout->columns[first].type == Type::integer &&
                         type_of(now.values[first]) == Type::null;
   std::optional<Stored> old;
   do {
     if (needs_id) now.values[first] = next_id();
-    check_nulls(*layout, now.values);
     now.key = key_of(now.values, layout->key);
-    // With no index to keep up, a put need not know what it replaces, and so conflicts with nothing.
-    if (needs_id || !replaces || !layout->indexes.empty()) old = read_record(transaction, *layout, now.key);
+    // With no index to keep up and no column to keep, a put need not know what it replaces, and so conflicts with nothing.
+    if (needs_id || !replaces || !layout->indexes.empty() || !kept.empty())
+      old = read_record(transaction, *layout, now.key);
   } while (needs_id && old);
+  if (old && !is_expired(*layout, old->values)) {
+    for (const size_t place : kept) now.values[place] = old->values[place];
+  }
+  check_nulls(*layout, now.values);
   replace_record(transaction, *layout, old && replaces ? &*old : nullptr, &now, !old);
   return {layout, std::move(now.values)};
 }

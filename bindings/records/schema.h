@@ -15,6 +15,8 @@ Value as_type_of(const Schema& schema, const Column& column, Value value);
 struct Defined {
   Schema schema;
   std::vector<size_t> indexes;  // the places of those that the definition asks for
+  // The columns that it names, if it describes a whole table. One with no primary key only adds to a table.
+  std::vector<std::string> known_columns;
 };
 // `existing` has only its name if the table is new.
 Defined apply_definition(const Schema& existing, std::string_view definition);

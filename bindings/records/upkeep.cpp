@@ -161,7 +161,7 @@ size_t sweep_some(Transaction& transaction, const Layout& layout, double until) 
 Records Records::define(Database& database, std::string_view name, std::string_view definition) {
   for (Gap gap{name, definition};;) {
     if (Snapshot snapshot = database.snapshot(); gap.measure(snapshot).is_closed())
-      return open(snapshot, name);
+      return Records(std::make_shared<State>(snapshot, name, gap.wanted.known_columns));
     std::optional<Error> refusal;
     for (bool is_closed = false; !is_closed && !refusal;) {
       database.update([&](Transaction& transaction) {
@@ -175,11 +175,7 @@ Records Records::define(Database& database, std::string_view name, std::string_v
 }
 
 Records Records::open(Snapshot& snapshot, std::string_view name) {
-  const std::optional<Table> catalogue = snapshot.find_table(catalogue_name);
-  if (!catalogue) fail_undefined(name);
-  const auto state = std::make_shared<State>(*catalogue, name);
-  state->layout(snapshot);
-  return Records(state);
+  return Records(std::make_shared<State>(snapshot, name));
 }
 
 std::vector<std::string> Records::names(Snapshot& snapshot) {

@@ -128,7 +128,8 @@ class WHARF_API Records {
   // These return the record as it is stored. A duplicate or a forbidden null is Errc::constraint, and a wrong type
   // or column Errc::invalid_argument. If the key is one integer and is left out, they choose a new id.
   Record insert(Transaction& transaction, Fields fields) const;
-  Record put(Transaction& transaction, Fields fields) const;  // replaces any record with that key
+  // Replaces any record with that key, but keeps the columns that this program's definition does not name.
+  Record put(Transaction& transaction, Fields fields) const;
   std::optional<Record> update(Transaction& transaction, Key key,
                                Fields changes) const;   // nullopt if there is none
   bool erase(Transaction& transaction, Key key) const;  // whether there was one

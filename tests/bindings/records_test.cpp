@@ -436,5 +436,47 @@ TEST_F(RecordTables, AnIndexThatASalvageDoubtsIsBuiltAgain) {
   }
 }
 
+TEST_F(RecordTables, APutKeepsTheColumnsThatItsProgramDoesNotKnow) {
+  const std::string first = "id integer primary key, name text, port text";
+  const Records running = define(first), undefined = [&] {
+    Snapshot snapshot = db.snapshot();
+    return Records::open(snapshot, "t");
+  }();
+  const auto put = [&](const Records& records, const Fields& fields) {
+    Values stored;
+    db.update([&](Transaction& transaction) { stored = records.put(transaction, fields).values; });
+    return stored;
+  };
+  for (const char* added : {", tons integer default 1", ", tons integer default 1, unique(tons)"}) {
+    const Records newer = define(first + added), restarted = define(first);
+    for (const Records& older : {running, undefined, restarted}) {
+      put(newer, {{"id", 1}, {"name", "Aurora"}, {"port", "Kiel"}, {"tons", 900}});
+      const Values expected{1, "Borealis", Null(), 900};
+      EXPECT_EQ(put(older, {{"id", 1}, {"name", "Borealis"}}), expected);
+      EXPECT_EQ(find(newer), std::vector<Values>(1, expected));
+    }
+  }
+  const Records newer = define("index(port)");
+  EXPECT_EQ(find(newer, {{{"tons", 900}}}).size(), 1);
+  EXPECT_EQ(put(running, {{"id", 1}, {"tons", 5}}).back(), Value(5));
+  EXPECT_EQ(put(newer, {{"id", 1}}).back(), Value(1));
+}
+
+TEST_F(RecordTables, APutKeepsNothingOfAnExpiredRecord) {
+  const Records older = define("id integer primary key");
+  insert(define("ends integer, expire(ends)"), {{"id", 1}, {"ends", 1}});
+  db.update([&](Transaction& transaction) { older.put(transaction, {{"id", 1}}); });
+  EXPECT_EQ(find(older), (std::vector<Values>{{1, Null()}}));
+}
+
+TEST_F(RecordTables, APutThatKeepsAColumnConflictsWithAChangeToIt) {
+  const Records older = define("id integer primary key"), newer = define("tons integer");
+  insert(newer, {{"id", 1}, {"tons", 1}});
+  Transaction late = db.begin();
+  older.put(late, {{"id", 1}});
+  db.update([&](Transaction& transaction) { newer.update(transaction, {1}, {{"tons", 2}}); });
+  EXPECT_THAT([&] { late.commit(); }, FailsWith(Errc::conflict, ""));
+}
+
 }  // namespace
 }  // namespace wharf::records

@@ -175,7 +175,7 @@ export interface Records<R extends object = Fields> {
   get(reader: Reader, key: Key): R | undefined;
   find(reader: Reader, query?: Query<R>): Generator<R, void>;
   insert(txn: Transaction, fields: Partial<R>): R;
-  /** Replaces the whole of any record with that key. */
+  /** Replaces any record with that key, but keeps the columns that this program's definition does not name. */
   put(txn: Transaction, fields: Partial<R>): R;
   update(txn: Transaction, key: Key, changes: Partial<R>): R | undefined;
   /** Returns whether there was such a record. */
