@@ -172,7 +172,9 @@ void TransactionObject::end() noexcept {
 }
 
 void TransactionObject::fail_ended() {
-  throw Error(Errc::invalid_argument, "this snapshot or transaction has ended; begin another");
+  throw Error(Errc::invalid_argument,
+              "this snapshot or transaction has ended; begin another. "
+              "One that `update` gives to a body ends when that returns");
 }
 
 Ref wrap_snapshot(Snapshot snapshot) {
@@ -200,7 +202,14 @@ Ref run_body(PyObject* body, Transaction& transaction, PyObject* item) {
   // Moved off the stack, since the body may hand it to another greenlet.
   const Loan loan{wrap_transaction(std::move(transaction))};
   Holder::of(loan.object.get()).in_update = true;
-  return item != nullptr ? call_back(body, {loan.object.get(), item}) : call_back(body, {loan.object.get()});
+  PyObject* const lent = loan.object.get();
+  const Ref marker = own(PyList_New(0));
+  Ref result = item != nullptr ? call_back(body, {lent, item}) : call_back(body, {lent});
+  // Seldom does anything still hold the transaction. It may be a coroutine or a task, with writes yet to make.
+  if (Py_REFCNT(lent) > 1 && Holder::of(lent).writer != nullptr)
+    own(PyObject_CallMethod(own(PyImport_ImportModule("wharf._loose_ends")).get(), "refuse", "OO", lent,
+                            marker.get()));
+  return result;
 }
 
 void add_transaction_types(PyObject* module) {

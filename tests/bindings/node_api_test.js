@@ -172,6 +172,54 @@ testOnDatabase(
   },
 );
 
+testOnDatabase('a body that leaves a promise pending or rejected commits nothing', async (fixture) => {
+  const { db, table } = fixture;
+  /** @type {((txn: import('wharfdb').Transaction) => unknown)[]} */
+  const looseEnds = [
+    async (txn) => {
+      await undefined;
+      txn.put(table, 'second', 'half');
+    },
+    async () => assert.fail('before its second write'),
+    (txn) => Promise.resolve({ then: () => txn.put(table, 'second', 'half') }),
+    (txn) => Promise.resolve().then(() => txn.put(table, 'second', 'half')),
+    () => new (class extends Promise {})(() => {}),
+  ];
+  for (const looseEnd of looseEnds) {
+    const update = db.update((txn) => {
+      txn.put(table, 'first', 'half');
+      [txn].forEach(looseEnd);
+    });
+    await assert.rejects(update, { name: 'TypeError', message: /nothing was committed/ });
+  }
+  assert.deepEqual(keysIn(fixture), []);
+  await db.update((txn) => ['<pending>'].forEach(async (key) => txn.put(table, key, '') ?? key));
+  assert.deepEqual(keysIn(fixture), ['<pending>']);
+});
+
+testOnDatabase(
+  "a timer or callback that uses a body's transaction is told why it cannot",
+  async (fixture) => {
+    const { db, table } = fixture;
+    for (const defer of [setTimeout, setImmediate, queueMicrotask, process.nextTick]) {
+      /** @type {(error: unknown) => void} */
+      let report;
+      const reported = new Promise((resolve) => (report = resolve));
+      await db.update((txn) => {
+        defer(() => {
+          try {
+            report(txn.put(table, 'late', ''));
+          } catch (error) {
+            report(error);
+          }
+        });
+      });
+      assert.match(String(await reported), /has returned; for a timer, a callback or an await, use begin/);
+    }
+    assert.deepEqual(keysIn(fixture), []);
+  },
+);
+
 testOnDatabase("a body runs in its caller's asynchronous context", async ({ db }) => {
   const storage = new AsyncLocalStorage();
   assert.equal(await storage.run('mine', () => db.update(() => storage.getStore())), 'mine');
@@ -506,19 +554,23 @@ testOnDatabase('a commit from inside a body is refused', async (fixture) => {
   const { db, table } = fixture;
   const other = db.begin();
   other.put(table, 'begun', '');
-  const refusals = await db.update((txn) => {
+  /** @type {Promise<void>[]} */
+  let refusals = [];
+  const outer = db.update((txn) => {
     txn.put(table, 'own', '');
     const calls = [
       db.put(table, 'put', ''),
       db.update((inner) => inner.put(table, 'inner', '')),
       other.commit(),
     ];
-    return calls.map((call) => assert.rejects(call, { code: 'WHARF_INVALID_ARGUMENT' }));
+    refusals = calls.map((call) => assert.rejects(call, { code: 'WHARF_INVALID_ARGUMENT' }));
   });
+  await assert.rejects(outer, /nothing was committed/);
+  assert.equal(refusals.length, 3);
   await Promise.all(refusals);
   assert.throws(() => other.get(table, 'begun'), { code: 'WHARF_INVALID_ARGUMENT' });
   await db.put(table, 'later', '');
-  assert.deepEqual(keysIn(fixture), ['later', 'own']);
+  assert.deepEqual(keysIn(fixture), ['later']);
 });
 
 testOnDatabase("a rerun's commit through another handle is refused", async (fixture) => {
@@ -529,12 +581,10 @@ testOnDatabase("a rerun's commit through another handle is refused", async (fixt
   const outcomeOf = (call) => call.then(() => 'done').catch((error) => error.code);
   /** @type {Promise<string[]>[]} */
   const outcomes = [];
-  await db.update((txn) => {
+  const commitThroughOthers = () => {
     const run = String(outcomes.length);
     const begun = same.begin();
     begun.put(table, `begun ${run}`, '');
-    txn.put(table, 'own', txn.get(table, 'rival') ?? '');
-    if (run === '0') execFileSync(String(process.env.WHARF_COMMAND), ['put', path, 't', 'rival', 'v']);
     const calls = [
       same.put(table, `put ${run}`, ''),
       same.update((inner) => inner.put(table, `inner ${run}`, '')),
@@ -542,7 +592,15 @@ testOnDatabase("a rerun's commit through another handle is refused", async (fixt
       unrelated.put(elsewhere, run, ''),
     ];
     outcomes.push(Promise.all(calls.map(outcomeOf)));
+  };
+  await assert.rejects(db.update(commitThroughOthers), /nothing was committed/);
+  await outcomes[0];
+  const rerun = db.update((txn) => {
+    txn.put(table, 'own', '');
+    if (txn.get(table, 'rival')) commitThroughOthers();
+    else execFileSync(String(process.env.WHARF_COMMAND), ['put', path, 't', 'rival', 'v']);
   });
+  await assert.rejects(rerun, /nothing was committed/);
   const refused = 'WHARF_INVALID_ARGUMENT';
   assert.deepEqual(await Promise.all(outcomes), [
     ['done', 'done', 'done', 'done'],
@@ -550,7 +608,7 @@ testOnDatabase("a rerun's commit through another handle is refused", async (fixt
   ]);
   await same.put(table, 'later', '');
   await Promise.all([same.close(), unrelated.close()]);
-  assert.deepEqual(keysIn(fixture), ['begun 0', 'inner 0', 'later', 'own', 'put 0', 'rival']);
+  assert.deepEqual(keysIn(fixture), ['begun 0', 'inner 0', 'later', 'put 0', 'rival']);
 });
 
 testOnDatabase('a feed leaves the loop free while a standby installs a copy', async ({ table, path }) => {

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import gc
 import io
 import os
 import unittest
@@ -45,6 +46,49 @@ class Bodies(DatabaseTest):
                     getattr(self.db, update)(body)
         self.db.checkpoint()
         self.assertEqual(self.rows(), {})
+
+    def test_a_body_that_leaves_its_transaction_with_unfinished_work_is_refused(self):
+        table, kept = self.table, []
+        loop = asyncio.new_event_loop()
+        self.addCleanup(loop.close)
+
+        async def write(txn):
+            txn.put(table, b"first", b"half")
+            await asyncio.sleep(0)
+            txn.put(table, b"second", b"half")
+
+        class Store:
+            def __init__(self, txn):
+                self.txn = txn
+
+            async def save(self):
+                await write(self.txn)
+
+        def start(coroutine):
+            kept.append(coroutine)
+            coroutine.send(None)
+
+        def start_in_a_busy_body(txn):
+            start(write(txn))
+            gc.collect()
+
+        loose_ends = [
+            lambda txn: start(write(txn)),
+            lambda txn: start(Store(txn).save()),
+            start_in_a_busy_body,
+            lambda txn: kept.append(loop.create_task(write(txn))),
+            lambda txn: [(txn.put(table, key, b"") for key in [b"second"])],
+        ]
+        for loose_end in loose_ends:
+            with self.subTest(loose_end), self.assertRaisesRegex(TypeError, "has not finished"):
+                self.db.update(lambda txn: txn.put(table, b"own", b"") or loose_end(txn))
+        with self.assertRaisesRegex(wharf.InvalidArgumentError, "ends when that returns"):
+            loop.run_until_complete(kept[-1])
+        self.assertEqual(self.rows(), {})
+
+        # Finished work may go on holding it.
+        self.db.update(lambda txn: kept.append(txn) or loop.run_until_complete(write(txn)))
+        self.assertEqual(self.rows(), {b"first": b"half", b"second": b"half"})
 
     def test_other_results_are_returned(self):
         for result in [1], iter([1]), range(1), int, self.db:

@@ -1,7 +1,7 @@
 // Wharf for Node. index.d.ts is the reference.
 'use strict';
 
-const { isGeneratorObject } = require('node:util').types;
+const { runBody, runNow } = require('./bodies');
 const { Connection, native } = require('./connection');
 const { follow } = require('./feed');
 const { boundsOf, checkNames, copyOf, keyAfter } = require('./ranges');
@@ -53,21 +53,6 @@ async function open(path, options = {}) {
   const { label = '', ...numbers } = options;
   const settings = Object.entries(numbers).filter(([, value]) => value !== undefined);
   return new Database(await Connection.open(fromHere(path), settings.map(settingOf), label));
-}
-
-// `view` ends as `work` returns, so work that would go on later is refused.
-function runNow(work, argument, view) {
-  try {
-    const result = work(argument);
-    const isPromise = typeof result?.then === 'function';
-    if (!isPromise && !isGeneratorObject(result)) return result;
-    if (isPromise) result.then(undefined, () => {}); // that its transaction has ended is said below
-    throw new TypeError(
-      'the function must have done its work when it returns; to await or yield, use begin or snapshot',
-    );
-  } finally {
-    view.end();
-  }
 }
 
 // An iterable may use the same bytes for its next write.
@@ -125,7 +110,7 @@ class Database {
   update(body) {
     return this.#connection.update((number) => {
       const view = new View(this.#connection, number);
-      return runNow(body, new Transaction(view), view);
+      return runBody(body, new Transaction(view), view);
     });
   }
 

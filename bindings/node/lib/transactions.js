@@ -12,6 +12,7 @@ class View {
   });
 
   isOpen = true;
+  #hasOutlivedItsFunction = false;
 
   constructor(connection, number) {
     this.connection = connection;
@@ -24,6 +25,13 @@ class View {
   }
 
   call(method, ...parameters) {
+    if (this.#hasOutlivedItsFunction) {
+      throw failure(
+        'WHARF_INVALID_ARGUMENT',
+        'this transaction has ended, because the function that update or read gave it to has returned; ' +
+          'for a timer, a callback or an await, use begin or snapshot',
+      );
+    }
     return method(this.connection.handle, this.number, ...parameters);
   }
 
@@ -35,6 +43,11 @@ class View {
   end() {
     this.release(native.end);
     this.isOpen = false;
+  }
+
+  endLoan() {
+    this.end();
+    this.#hasOutlivedItsFunction = true;
   }
 }
 
