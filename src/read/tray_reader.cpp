@@ -7,11 +7,6 @@ namespace {
 
 constexpr size_t known_trays_max = 256;  // with pages of 4 KiB, that is at most 1 MiB, and covers 270 GB
 
-// Release 0.5 gave mirrors no serial. Until the next piece replaces them, they are a damaged page's last resort.
-uint64_t mirrors_serial(const Root& root) {
-  return (root.features & mirror_serials_feature) != 0 ? root.serial : 0;
-}
-
 }  // namespace
 
 void TrayReader::find_in_tray(const Root& root, uint32_t group, bool with_mirrors) {
@@ -31,7 +26,7 @@ void TrayReader::find_in_tray(const Root& root, uint32_t group, bool with_mirror
     known.number = number;
   }
   for (const Sheaf& sheaf : known.tray) {
-    if (!sheaf.has(group) || (sheaf.is_mirror() && (!with_mirrors || sheaf.has_lapsed(mirrors_serial(root)))))
+    if (!sheaf.has(group) || (sheaf.is_mirror() && (!with_mirrors || sheaf.has_lapsed(root.serial))))
       continue;
     Held& held = held_.at(found_++);
     held.sheaf = &sheaf;
