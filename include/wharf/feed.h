@@ -39,6 +39,7 @@ struct FeedOptions {
 
 // Sets the detail of those tables, which need not exist yet. With no names, it sets that of every table that has no
 // setting of its own. The first call starts the feed. It returns a point from which the feed has those changes.
+// The name of a table of records stands for its rows and indexes, whose changes come under "records/NAME" and below.
 WHARF_API Point enable_feed(Database& database, const std::vector<std::string>& tables = {},
                             const FeedOptions& options = {});
 // Leaves those tables out from now on. With no names, it ends the feed and erases all of it.

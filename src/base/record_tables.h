@@ -1,6 +1,7 @@
-// How the tables of records (bindings/records) are named and marked, which a salvage must know too.
+// How the tables of records (bindings/records) are named and marked, which a salvage and the feed must know too.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -26,6 +27,12 @@ inline std::string side_table_name(std::string_view records, std::string_view pa
 inline std::string owner_of(std::string_view table) {
   table.remove_prefix(catalogue_name.size());
   return std::string(table.substr(0, table.find('/')));
+}
+
+// The same for any table. Nullopt for a plain one, and for the catalogue.
+inline std::optional<std::string> find_owner(std::string_view table) {
+  if (!table.starts_with(catalogue_name) || table == catalogue_name) return std::nullopt;
+  return owner_of(table);
 }
 
 }  // namespace wharf::records

@@ -1,5 +1,6 @@
 #include "feed/settings.h"
 
+#include "base/record_tables.h"
 #include "tree/catalog_rows.h"
 #include "tree/tables.h"
 
@@ -36,7 +37,10 @@ void Settings::write(PageEditor& pages) {
 }
 
 FeedDetail detail_of(PageReader& pages, Bytes table) {
-  return own_detail(pages, table).value_or(static_cast<FeedDetail>(Settings::read(pages).other_tables));
+  std::optional<FeedDetail> detail = own_detail(pages, table);
+  if (const std::optional<std::string> owner = records::find_owner(table); owner && !detail)
+    detail = own_detail(pages, *owner);
+  return detail.value_or(static_cast<FeedDetail>(Settings::read(pages).other_tables));
 }
 
 std::vector<FedTable> list_fed_tables(PageReader& pages) {

@@ -22,6 +22,7 @@ inline bool is_enabled(PageReader& pages) {
   return tree::read_root_record(pages).volumes_root != 0;
 }
 
+// A table of records that has no setting of its own has that of the records' name.
 FeedDetail detail_of(PageReader& pages, Bytes table);
 std::vector<FedTable> list_fed_tables(PageReader& pages);  // those with a setting of their own, by name
 // With no name, it sets that of all other tables. Returns false, and changes nothing, if the setting is that already.

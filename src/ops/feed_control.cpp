@@ -1,7 +1,11 @@
 // Starting, setting, expiring and ending the feed, and describing it.
+#include <set>
+
 #include "api/running_body.h"
 #include "api/state.h"
 #include "base/hooks.h"
+#include "base/record_tables.h"
+#include "ops/brief_snapshot.h"
 #include "ops/feed_points.h"
 #include "store/root.h"
 #include "tree/hidden.h"
@@ -24,6 +28,7 @@ class FeedControl {
 
   void enable(const std::vector<std::string>& tables, const FeedOptions& options) {
     check(tables, options);
+    if (options.detail != FeedDetail::none) refuse_sql_tables(tables);
     flag_the_file();
     set_details(tables, options.detail, [&](PageEditor& pages) { return start_or_limit(pages, options); });
     finish();
@@ -69,6 +74,40 @@ class FeedControl {
       fail(Errc::invalid_argument, pager_.path(), "the feed must be allowed at least ", least, " bytes");
   }
 
+  // SQLite's tables lie within its pages, so a setting for one of their names would never record anything.
+  void refuse_sql_tables(const std::vector<std::string>& tables) {
+    in_snapshot(*lane_, [&](PageReader& pages) {
+      if (!tree::find_table_id(pages, "sqlite.pages")) return false;
+      for (const std::string& table : tables) {
+        if (tree::find_table_id(pages, table) || tree::find_table_id(pages, records::rows_table_name(table)))
+          continue;
+        fail(Errc::invalid_argument, pager_.path(),
+             "is a SQLite database, whose feed can record only the table ",
+             "\"sqlite.pages\", and not SQLite's own tables; to record a plain table beside it, create that "
+             "first");
+      }
+      return true;
+    });
+  }
+
+  // The name of some records stands for all their tables. Those that come later follow it by themselves (feed::detail_of).
+  std::vector<std::string> with_tables_of_records(std::vector<std::string> names) {
+    if (names.empty()) return names;
+    const std::set<std::string> given(names.begin(), names.end());
+    const std::set<std::string> owned = in_snapshot(*lane_, [&](PageReader& pages) {
+      std::set<std::string> found;
+      const auto note = [&](const std::string& table) {
+        const std::optional<std::string> owner = records::find_owner(table);
+        if (owner && given.contains(*owner) && !given.contains(table)) found.insert(table);
+      };
+      for (const tree::TableRecord& table : tree::list_tables(pages)) note(table.name);
+      for (const FedTable& table : feed::list_fed_tables(pages)) note(table.name);
+      return found;
+    });
+    names.insert(names.end(), owned.begin(), owned.end());
+    return names;
+  }
+
   // The flag is durable before the feed begins, so no release that would write without feeding can open the file.
   void flag_the_file() {
     pager_.require_features(feed_feature);
@@ -102,7 +141,8 @@ class FeedControl {
   // out for a while for one that did not change. A feed that is only starting has none.
   void set_details(const std::vector<std::string>& tables, std::optional<FeedDetail> given,
                    const std::function<bool(PageEditor&)>& start) {
-    std::vector<std::optional<Bytes>> names(tables.begin(), tables.end());
+    const std::vector<std::string> meant = with_tables_of_records(tables);
+    std::vector<std::optional<Bytes>> names(meant.begin(), meant.end());
     if (names.empty()) names.emplace_back();
     for (const std::optional<Bytes>& table : names) {
       commit([&](PageEditor& pages) {

@@ -477,5 +477,37 @@ TEST(FeedFiles, DamageInItIsNamedAndSparesTheTables) {
   expect_sound(database);
 }
 
+TEST_F(FeedApi, TheNameOfRecordsStandsForTheirTables) {
+  const auto changes_after = [&](Point point) {
+    for (const char* name : {"records/", "records/ships", "records/ships/index-1", "records/ships2"})
+      put_rows(db(), name, {{"k", "v"}});
+    Texts changes;
+    Feed feed = db().feed(point);
+    for (const Texts& commit : read_all(feed)) {
+      std::ranges::copy_if(commit, std::back_inserter(changes),
+                           [](const std::string& text) { return text.starts_with("put"); });
+    }
+    return changes;
+  };
+  const Texts all{"put records/ships k=v", "put records/ships/index-1 k=v"};
+  EXPECT_EQ(changes_after(enable_feed(db(), {"ships"})), all);  // before they exist
+  disable_feed(db(), {"records/ships/index-1"});
+  EXPECT_EQ(changes_after(db().snapshot().point()), Texts{all[0]});
+  disable_feed(db(), {"ships"});
+  EXPECT_EQ(changes_after(db().snapshot().point()), Texts{});
+  Feed settings = db().feed(db().snapshot().point());
+  const Point enabled = enable_feed(db(), {"ships"});
+  EXPECT_THAT(read_all(settings), testing::Contains(Texts{"detail records/ships 2"}));
+  EXPECT_EQ(changes_after(enabled), all);
+}
+
+TEST_F(FeedApi, TheNameOfASqlTableIsRefused) {
+  put_rows(db(), "sqlite.pages", {{"k", "v"}});
+  EXPECT_THAT([&] { enable_feed(db(), {"users"}); }, FailsWith(Errc::invalid_argument));
+  EXPECT_FALSE(feed_status(db()).enabled);
+  enable_feed(db(), {"sqlite.pages"});
+  EXPECT_TRUE(feed_status(db()).enabled);
+}
+
 }  // namespace
 }  // namespace wharf::test

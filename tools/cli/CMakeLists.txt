@@ -35,7 +35,7 @@ if(WHARF_BUILD_TESTS)
   set_target_properties(wharf-command-faults PROPERTIES CXX_VISIBILITY_PRESET default)
   foreach(part rows words stops transfer columns objects renames misreads odd_inputs many_tables other_files endless
                orders bulk_load_beside_a_writer peers status maintenance neighbours full still_full
-               restored_and_full failing_openers points feed doctor doctor_of_mounts onlooker)
+               restored_and_full failing_openers points feed doctor doctor_of_mounts onlooker lengths)
     add_test(NAME command.${part} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/test.sh $<TARGET_FILE:wharf-command> ${part}
                                           $<TARGET_FILE:wharf-command-faults>)
     set_tests_properties(command.${part} PROPERTIES SKIP_RETURN_CODE 77 TIMEOUT 300)

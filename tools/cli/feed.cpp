@@ -4,6 +4,7 @@
 #include "formats/bytes.h"
 #include "formats/dump.h"
 #include "formats/times.h"
+#include "records/catalogue.h"
 
 namespace wharf::cli {
 namespace {
@@ -71,6 +72,38 @@ FeedStatus status_of_feed(const Program& program, Database& database) {
               fmt::format("{}: has no feed; `wharf feed enable` starts one", program.path()));
 }
 
+// Whether a name on the command line stands for that table.
+bool stands_for(std::string_view name, std::string_view table) {
+  return table == name || records::find_owner(table) == name;
+}
+
+FeedDetail detail_of(const FeedStatus& feed, const std::string& table) {
+  for (const std::string& name : {table, records::find_owner(table).value_or(table)}) {
+    const auto own = std::ranges::find(feed.tables, name, &FedTable::name);
+    if (own != feed.tables.end()) return own->detail;
+  }
+  return feed.other_tables;
+}
+
+// A misspelt name is allowed, since its table may come later or be gone, but it must not pass in silence.
+void warn_of_names_without_changes(Database& database, const std::vector<std::string>& names) {
+  const std::vector<std::string> tables = database.snapshot().table_names();
+  const FeedStatus feed = feed_status(database);
+  for (const std::string& name : names) {
+    const auto is_meant = [&](const std::string& table) { return stands_for(name, table); };
+    const auto is_recorded = [&](const std::string& table) {
+      return is_meant(table) && detail_of(feed, table) != FeedDetail::none;
+    };
+    if (std::ranges::none_of(tables, is_meant)) {
+      fmt::print(stderr, "wharf: there is no table \"{}\" at present; `wharf tables` lists them\n",
+                 escaped(name));
+    } else if (std::ranges::none_of(tables, is_recorded)) {
+      fmt::print(stderr, "wharf: the feed leaves out \"{}\" at present; `wharf feed enable` adds it\n",
+                 escaped(name));
+    }
+  }
+}
+
 void check_tables_or_all(const Arguments& given) {
   if (given.tables.empty() != given.all) reject("name the tables, or else give --all");
 }
@@ -82,6 +115,7 @@ Exit enable(const Program& program, const Arguments& given) {
     options.keep_age = std::chrono::floor<std::chrono::milliseconds>(duration_of(*given.keep_seconds));
   Database database = program.open(Use::change);
   report_done(point_text(enable_feed(database, given.tables, options)) + '\n');
+  warn_of_names_without_changes(database, given.tables);
   return success;
 }
 
@@ -114,9 +148,8 @@ Point print_snapshot(const Program& program, Database& database, const Arguments
   ChangeLines lines;
   lines.begin_commit(snapshot.point(), nullptr);
   for (const std::string& name : snapshot.table_names()) {
-    const auto own = std::ranges::find(feed.tables, name, &FedTable::name);
-    const FeedDetail detail = own != feed.tables.end() ? own->detail : feed.other_tables;
-    if (detail == FeedDetail::none || given.table.value_or(name) != name) continue;
+    const FeedDetail detail = detail_of(feed, name);
+    if (detail == FeedDetail::none || !stands_for(given.table.value_or(name), name)) continue;
     lines.add({.kind = RowChange::Kind::create_table, .table = name});
     Cursor rows = snapshot.scan(existing_table(program, snapshot, name));
     for (rows.first(); rows.valid(); rows.next()) {
@@ -139,6 +172,7 @@ Exit read(const Program& program, const Arguments& given) {
                             : since          ? feed_point_before(database, *since)
                             : given.snapshot ? print_snapshot(program, database, given)
                                              : status_of_feed(program, database).start);
+  if (given.table) warn_of_names_without_changes(database, {*given.table});
   // Without --follow it ends, however fast others commit.
   const uint64_t last = given.follow ? UINT64_MAX : database.snapshot().point().number;
   ChangeLines lines;
@@ -153,7 +187,7 @@ Exit read(const Program& program, const Arguments& given) {
     lines.begin_commit(commit->point, commit);
     for (const RowChange& change : *commit) {
       check_not_stopped();
-      if (!given.table || change.all_tables || change.table == *given.table) lines.add(change);
+      if (!given.table || change.all_tables || stands_for(*given.table, change.table)) lines.add(change);
     }
     count += lines.end_commit() ? 1 : 0;
   }

@@ -10,6 +10,7 @@
 #include "common/lmdb_layout.h"
 #include "environment.h"
 #include "formats/bytes.h"
+#include "input.h"
 #include "records/catalogue.h"
 #include "wharf/limits.h"
 
@@ -20,6 +21,7 @@ using Use = Program::Use;
 
 struct Arguments {
   std::optional<std::string> file;
+  std::optional<uint64_t> length;
   ReadOptions reading;
   bool bulk = false;
   bool named_only = false;
@@ -270,10 +272,10 @@ Exit load(const Program& program, const Arguments& given) {
   try {
     const std::string name = given.file.value_or("-");
     const Stream file = name == "-" ? Stream(nullptr, std::fclose) : open_input(name);
+    Input input(file ? file.get() : stdin, file ? name : "standard input", given.length);
     Tally tally("loading");
     const auto read = [&](std::span<char> into) {
-      const size_t count =
-          file ? read_from(file.get(), name, into) : read_from(stdin, "standard input", into);
+      const size_t count = input.read(into);
       tally.add(count);
       return count;
     };
@@ -332,6 +334,7 @@ void add_load_command(Program& program) {
       });
   add_word(command, "--encoding", reading.encoding,
            "Such as windows-1252, if the input is not UTF-8 or UTF-16");
+  add_length_option(command, given->length);
   command.add_flag("--bulk", given->bulk,
                    "For sorted rows and empty tables: faster, and with no 2 GiB limit");
   CLI::Option* named =

@@ -997,6 +997,42 @@ test_feed() {
   exits 0 '"key":"later"' wharf feed read copy --after "$middle"
   wharf feed disable db --all
   exits 1 'has no feed' wharf feed status db
+
+  exits 0 'there is no table "ships"' wharf feed enable db ships
+  wharf put db records/ships k v
+  exits 0 '"op":"put","table":"records/ships"' wharf feed read db --table ships
+  exits 0 '"op":"put","table":"records/ships"' wharf feed read db --table ships --snapshot
+  exits 0 'the feed leaves out "t"' wharf feed read db --table t
+}
+
+test_lengths() {
+  printf half | exits 2 'has 4 bytes, but --length is 9' wharf put db t k --stdin --length 9
+  yes | exits 2 'more than the 9 bytes' wharf put db t k --stdin --length 9 || [[ ${PIPESTATUS[1]} == 0 ]]
+  exits 2 'requires --stdin' wharf put db t k v --length 1
+  [[ ! -e db ]] || fail "a refused value made a database"
+  printf whole | wharf put db t k --stdin --length 5
+  wharf put db t empty --stdin --length 0 </dev/null
+  prints whole wharf get db t k
+
+  printf 'id,port\n1,Kiel\n2,Oslo\n' >ships.csv
+  for bulk in "" --bulk; do
+    exits 2 'has 19 bytes, but --length is 22' wharf load db --table ships --key id --length 22 $bulk < <(head -c 19 ships.csv)
+    exits 2 'more than the 21 bytes' wharf load db ships.csv --table ships --key id --length 21 $bulk
+    prints t wharf tables db
+  done
+  wharf load db --table ships --key id --value port --length 22 <ships.csv
+  prints Oslo wharf get db ships 2
+
+  # A format that has an end mark needs no length.
+  wharf dump db >whole.lmdb
+  wharf dump db --format jsonl >whole.jsonl
+  printf '[{"table":"t","key":"a","value":"1"},\n{"table":"t","key":"b","value":"2"}\n]\n' >whole.json
+  for whole in whole.*; do
+    for lines in $(seq "$(($(wc -l <"$whole") - 1))"); do
+      exits 2 'Nothing was loaded' wharf load cut < <(head -n "$lines" "$whole")
+    done
+  done
+  prints '' wharf tables cut
 }
 
 "test_$2"
