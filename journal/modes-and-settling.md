@@ -75,4 +75,4 @@ One thread's processor time on a lone database in memory, as the best of 40 roun
 The table of 1,021 words that bounds each process's doubts stays. Without it, a process that once had a doubt would lose its local reads whenever another process had one, which is usual on a host that is cut off.
 Its bug was that an undone commit never looked settled to a new handle. A round now settles that for the whole session.
 
-A planted bug that skips `settle`'s test for damage survived 3,000 seeds, and was not kept.
+A planted bug that skips `settle`'s test for damage survived 3,000 seeds, and was not kept. Ordinary tests guard that step and the check of the files: 19 fail without the first, and 9 without the second.
