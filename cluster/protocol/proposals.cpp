@@ -83,9 +83,10 @@ std::optional<Record> Node::propose_as_leader(const Context& context, const Lead
 bool Node::wants_to_step_down(const Context& context, const Leader& leader) const {
   if (is_only_voter()) return false;
   const Time unwell = context.now - leader.healthy_at();
+  if (leader.is_open()) return unwell > 2 * patience();
   const Names answering = reached(context.now, settings_.silence);
   const auto answers = [&](const Name& name) { return answering.contains(name); };
-  if (leader.is_open() || most_of(leader.voters(), answers)) return unwell > 2 * patience();
+  if (most_of(leader.voters(), answers)) return unwell > 2 * patience();
 
   Names all = leader.voters();
   bool sends_copy = false;

@@ -60,6 +60,7 @@ void Node::resume_session(const Context& context) {
 
 // A node that has resumed its own session ends it as soon as etcd lets it, and then begins a real one.
 std::optional<Record> Node::propose_end_of_resumed() const {
+  if (resumed_.empty()) return std::nullopt;
   Record next = record();
   for (const auto& [name, member] : record().members) {
     if (resumed_.contains(member.session) && (name == name_ || record().primary.empty()))
