@@ -6,9 +6,7 @@
 #include "base/scope_exit.h"
 #include "files/quorum_file.h"
 #include "host/glance.h"
-#include "host/roll_call.h"
 #include "host/service.h"
-#include "host/succession.h"
 
 namespace wharf::cluster {
 namespace {
@@ -18,6 +16,7 @@ constexpr Time election_wait = std::chrono::seconds(3);
 
 std::string text_of_answer(const std::string& answer) {
   if (answer.starts_with(order::in_doubt)) throw Error(Errc::outcome_unknown, printable(answer.substr(1)));
+  if (answer.starts_with(order::not_found)) throw Error(Errc::not_found, printable(answer.substr(1)));
   if (!answer.starts_with(order::done)) throw Refused(printable(answer.substr(1)));
   return answer.substr(1);
 }
@@ -92,20 +91,37 @@ std::string promote_through_etcd(const Target& target, const Enrolment& enrolmen
 }
 
 // Has the relay do it or, if there is none, takes its place and calls `work`.
-std::string carry_out(const Target& target, const char* request,
-                      const std::function<std::string(const Home&, RealEngine&)>& work) {
+std::string carry_out(const Target& target, const std::string& request,
+                      const std::function<std::string(LaggingHost&)>& work) {
   const std::string path = target.database;
   Home home(target.database);
   const DeskAnswer answer = ask_relay(home, request, target.timeout);
   if (answer.text) return text_of_answer(*answer.text);
   if (answer.has_relay)
-    fail(Errc::outcome_unknown, path, "its relay did not answer, so the role may or may not have changed; ",
+    fail(Errc::outcome_unknown, path,
+         "its relay did not answer, so the command may or may not have taken effect; ",
          "stop the relay, and try again");
   glance_at_member(target.database);
   if (!home.try_lock()) fail(Errc::busy, path, "its relay is starting or stopping; try again");
-  note_lost_standbys(home);
   RealEngine engine(home.database(), home.directory());
-  return work(home, engine);
+  const HostRecord& record = home.record().get();
+  if (record.seeks_quorum && request != order::demote && !request.starts_with(order::remove))
+    throw Refused(
+        "this host's relay was given etcd, so it must not confirm commits alone; start that relay first");
+  std::string warnings;
+  LaggingHost host(engine, home.record(), {record.name, record.address, {}, {}},
+                   [&](const std::string& line) { warnings += "\n" + printable(line); });
+  const std::string text = work(host);
+  return text + warnings;
+}
+
+HostList hosts_known_at(const Home& home, const Glance& glance) {
+  const std::optional<HostList> stored = decode_host_list(host_list_at(home.database()), glance.epoch);
+  try {
+    return known_hosts(stored, home.record().get(), glance.epoch);
+  } catch (const Refused&) {
+    return known_hosts(stored, {}, glance.epoch);  // only the relay's user may read the record
+  }
 }
 
 // A record that is only reserved names nobody, and a name says nothing of the disk. So the files must fit too, as in an election.
@@ -173,14 +189,16 @@ std::string init_cluster(const Target& target, const std::string& key_file, cons
   std::optional<Etcd> client;
   if (!etcd.endpoints.empty()) client.emplace(etcd, enrolment.database);
   is_founding = true;
-  etcd.endpoints.empty() ? Enrolment::forget(home) : enrolment.write(home);
-  forget_standbys(home);
+  home.record().change([&](HostRecord& record) {
+    record = {};
+    if (client) enrolment.put_in(record);
+  });
   RealEngine engine(home.database(), home.directory());
-  engine.found();
-  home.claim_name();
+  LaggingHost(engine, home.record(), {}, {}).found();
+  home.claim_name({}, {});
   const std::string next = "Start wharf-relay beside it, and then on each standby's host.";
-  if (!client) return path + " is a primary now. " + next;
-  note_founder(home, engine.last().epoch);
+  if (!client) return path + " is a primary now. From its next open on, it needs its relay to start. " + next;
+  home.record().change([&](HostRecord& record) { record.founder_epoch = engine.last().epoch; });
   engine.join_quorum(enrolment.database);
   try {
     (void)client->find();  // to find a member that answers
@@ -189,7 +207,7 @@ std::string init_cluster(const Target& target, const std::string& key_file, cons
     fail(Errc::outcome_unknown, path,
          "is in a cluster now, which etcd may not list until wharf-relay has started: ", refused.what());
   }
-  forget_founder(home);
+  home.record().change([](HostRecord& record) { record.founder_epoch.reset(); });
   return path +
          " is a primary now, but answers only while its relay runs, and takes commits once a second host has "
          "a copy. " +
@@ -212,28 +230,34 @@ HostReport report_on(const Target& target, double lag_seconds_max) {
     report.stored = glance.stored;
     if (glance.confirms_alone) {
       report.role = "primary";
-      for (const auto& [name, address] : home.standbys())
-        report.standbys.push_back({printable(name), printable(address), "away"});
+      for (const ListedHost& host : hosts_known_at(home, glance).hosts) {
+        if (!host.is_lost() && host.state != ListedHost::State::primary)
+          report.standbys.push_back({printable(host.name), printable(host.address), "away"});
+      }
     }
   }
   judge(report, lag_seconds_max);
   return report;
 }
 
-std::string promote(const Target& target) {
-  if (const auto enrolment = enrolment_of(target)) return promote_through_etcd(target, *enrolment);
-  return carry_out(target, order::promote, [](const Home& home, RealEngine& engine) {
-    if (seeks_quorum(home))
+std::string promote(const Target& target, bool accepts_loss) {
+  if (const auto enrolment = enrolment_of(target)) {
+    if (!accepts_loss)
       throw Refused(
-          "this host's relay was given etcd, so it must not confirm commits alone; start that relay first");
-    std::string text = promote_host(home, engine);
-    waive_roll_call(home);  // since its session may end with this command
-    return text;
+          "any commit that has not reached this host would be lost; if you accept that, give --accept-loss");
+    return promote_through_etcd(target, *enrolment);
+  }
+  return carry_out(target, accepts_loss ? order::promote : order::take_over, [&](LaggingHost& host) {
+    return host.promote(accepts_loss) +
+           " Unless a program keeps it open, it takes commits once its relay runs and each other host has "
+           "answered or is removed.";
   });
 }
 
-std::string demote(const Target& target) {
-  return carry_out(target, order::demote, demote_host);
+std::string demote(const Target& target, const Name& successor) {
+  if (!successor.empty()) check_name(successor);
+  return carry_out(target, successor.empty() ? order::demote : concat(order::demote, " ", successor),
+                   [&](LaggingHost& host) { return host.demote(successor); });
 }
 
 std::string remove_member(const Target& target, const Name& name) {
@@ -249,14 +273,9 @@ std::string remove_member(const Target& target, const Name& name) {
                 ? ""
                 : " The last voter takes no commits until another joins, or it runs `wharf cluster leave`.");
   }
-  const HostReport report = report_on(target, 0);
-  if (report.role != "primary") throw Refused("this host is not the primary; remove the standby there");
-  const auto found = std::ranges::find(report.standbys, name, &StandbyReport::name);
-  if (found != report.standbys.end() && found->state != "away")
-    throw Refused("'" + name + "' still has a link to this host; stop its relay first");
-  if (!Home(target.database).remove_standby(name))
-    fail(Errc::not_found, target.database.string(), "has no standby named '", name, "'");
-  return "'" + name + "' is forgotten. It comes back if its relay joins again.";
+  if (name.size() > UINT8_MAX) throw Refused("that is neither a host's name nor its address");
+  return carry_out(target, concat(order::remove, " ", name),
+                   [&](LaggingHost& host) { return host.remove(name); });
 }
 
 std::string switch_primary(const Target& target, const Name& name) {
@@ -291,7 +310,8 @@ std::string leave_cluster(const Target& target) {
   const Glance glance = glance_at_member(target.database);
   Home home(target.database);
   std::optional<Enrolment> enrolment = enrolment_of(target);
-  if (glance.confirms_alone || is_founder(home, glance.epoch) || was_unseated(home, glance.epoch))
+  const HostRecord& own = home.record().get();
+  if (glance.confirms_alone || own.founder_epoch == glance.epoch || own.suspended_epoch == glance.epoch)
     enrolment.reset();  // etcd has not listed it
   if (enrolment) check_is_last_member(enrolment->client().read().record, enrolment->name, glance);
   if (!home.try_lock()) fail(Errc::busy, target.database.string(), "has a relay; stop that first");

@@ -88,7 +88,7 @@ void Desk::serve(const Answer& answer, Time now) {
   visitors_.remove_if([&](const Visitor& visitor) {
     const short events = events_of(visitor.socket, {});
     if (events != POLLIN) return events != 0 || now - visitor.came_at > visit_max;
-    std::array<char, 64> request{};
+    std::array<char, 1024> request{};
     const ssize_t size = recv(visitor.socket.number(), request.data(), request.size(), 0);
     if (size <= 0) return true;
     const std::string text = answer(std::string(request.data(), size), is_trusted(visitor.socket));

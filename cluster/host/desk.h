@@ -1,4 +1,4 @@
-// The local socket in a relay's Home, through which `wharf cluster` asks it something. A request is one word, and its
+// The local socket in a relay's Home, through which `wharf cluster` asks it something. A request is a word and any argument, and its
 // answer is one message. The database's readers may ask, and the relay is told whether that is its own user or root.
 #pragma once
 

@@ -1,14 +1,10 @@
 #include "host/enrolment.h"
 
-#include <sstream>
-
-#include "host/succession.h"
+#include "host/real_engine.h"
 
 namespace wharf::cluster {
 namespace {
 
-constexpr const char* file_name = "etcd";
-constexpr const char* founder_file_name = "founder";
 constexpr uint64_t sessions_to_commit = 2;
 constexpr const char* unnamed_founder = "-founder";  // until its relay has given it a name
 
@@ -38,46 +34,25 @@ void take_over(Record& record, const Enrolment& enrolment, const Point& last) {
 
 }  // namespace
 
-// One field on each line, and then the endpoints.
 std::optional<Enrolment> Enrolment::read(const Home& home) {
-  const std::optional<std::string> text = home.read(file_name);
-  if (!text) return std::nullopt;
-  std::istringstream lines(*text);
-  Enrolment found;
-  for (std::string* field : {&found.database, &found.name, &found.address, &found.etcd.authority_file,
-                             &found.etcd.certificate_file, &found.etcd.key_file})
-    std::getline(lines, *field);
-  for (std::string url; std::getline(lines, url);) found.etcd.endpoints.push_back(url);
-  return found.etcd.endpoints.empty() ? std::nullopt : std::optional(found);
+  const HostRecord& record = home.record().get();
+  if (record.etcd.endpoints.empty()) return std::nullopt;
+  Enrolment found{{}, record.etcd.database, record.name, record.address};
+  found.etcd.endpoints = record.etcd.endpoints;
+  found.etcd.authority_file = record.etcd.authority_file;
+  found.etcd.certificate_file = record.etcd.certificate_file;
+  found.etcd.key_file = record.etcd.key_file;
+  return found;
 }
 
-void Enrolment::write(const Home& home) const {
-  std::vector<std::string> lines{database, name, address};
-  for (const std::string& file : {etcd.authority_file, etcd.certificate_file, etcd.key_file})
-    lines.push_back(file.empty() ? file : std::filesystem::absolute(file).string());
-  lines.insert(lines.end(), etcd.endpoints.begin(), etcd.endpoints.end());
-  std::string text;
-  for (const std::string& line : lines) {
-    if (line.find('\n') != std::string::npos) throw Refused("an option for etcd has a line break in it");
-    text += line + "\n";
-  }
-  home.replace(file_name, text);
-}
-
-void Enrolment::forget(const Home& home) {
-  home.remove(file_name);
-}
-
-void note_founder(const Home& home, uint64_t own_epoch) {
-  home.replace(founder_file_name, std::to_string(own_epoch));
-}
-
-bool is_founder(const Home& home, uint64_t last_epoch) {
-  return home.read(founder_file_name) == std::to_string(last_epoch);
-}
-
-void forget_founder(const Home& home) {
-  home.remove(founder_file_name);
+void Enrolment::put_in(HostRecord& record) const {
+  const auto whole = [](const std::string& file) {
+    return file.empty() ? file : std::filesystem::absolute(file).string();
+  };
+  record.name = name;
+  record.address = address;
+  record.etcd = {database, whole(etcd.authority_file), whole(etcd.certificate_file), whole(etcd.key_file),
+                 etcd.endpoints};
 }
 
 void reserve_record(Etcd& etcd, const Point& last) {
@@ -92,9 +67,9 @@ bool is_reserved(const Record& record) {
 void enrol(const Home& home, const Enrolment& enrolment, Duty duty, const Point& last) {
   Etcd etcd = enrolment.client();
   const Name& name = enrolment.name;
-  const bool founds = is_founder(home, last.epoch);
+  const bool founds = home.record().get().founder_epoch == last.epoch;
   if (founds && !etcd.find()) reserve_record(etcd, last);
-  if (founds || was_unseated(home, last.epoch)) {
+  if (founds || home.record().get().suspended_epoch == last.epoch) {
     etcd.update([&](Record& record) {
       if (supersedes(last, record)) take_over(record, enrolment, last);
       if (record.opened != last && record.opened.epoch <= last.epoch)
@@ -104,8 +79,7 @@ void enrol(const Home& home, const Enrolment& enrolment, Duty duty, const Point&
             "commits. Read from it what you need, and then move its files away to have it join");
     });
   }
-  forget_founder(home);
-  forget_unseated(home);
+  home.record().change([](HostRecord& own) { own.founder_epoch = own.suspended_epoch = std::nullopt; });
   etcd.update([&](Record& record) {
     if (is_reserved(record)) {
       if (record.opened != last) throw Refused("the relay of the cluster's first host has not started yet");

@@ -6,7 +6,7 @@
 
 namespace wharf::cluster {
 
-// Kept in the Home, so that commands and later relays need not be told again.
+// Kept in the host's record, so that commands and later relays need not be told again.
 struct Enrolment {
   EtcdOptions etcd;
   std::string database;  // its id; empty until a member has told a host that has no copy
@@ -15,16 +15,10 @@ struct Enrolment {
 
   // These throw Refused. None if the cluster has no etcd.
   static std::optional<Enrolment> read(const Home& home);
-  void write(const Home& home) const;
-  static void forget(const Home& home);
+  void put_in(HostRecord& record) const;
 
   Etcd client() const { return {etcd, database}; }
 };
-
-// A primary that confirms alone notes that it is to found the cluster, since its files are about to stop showing that.
-void note_founder(const Home& home, uint64_t own_epoch);
-bool is_founder(const Home& home, uint64_t last_epoch);
-void forget_founder(const Home& home);
 
 // Stores a record that only a host whose log ends at `last` can take up. From then on no relay need believe an etcd that has none.
 void reserve_record(Etcd& etcd, const Point& last);

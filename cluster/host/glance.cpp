@@ -6,6 +6,7 @@
 #include "files/quorum_file.h"
 #include "log/node_record.h"
 #include "shared/confirmed.h"
+#include "tree/host_list_room.h"
 
 namespace wharf::cluster {
 
@@ -33,6 +34,13 @@ Glance glance_at(Database& database) {
 Glance glance_at(const std::filesystem::path& path) {
   Database database = Database::open(path, {.read_only = true, .local_reads = true});
   return glance_at(database);
+}
+
+std::string host_list_at(const std::filesystem::path& path) {
+  const Database database = Database::open(path, {.read_only = true, .local_reads = true});
+  const Pager::LanePtr lane = Database::State::engine_behind(database).pager().lane();
+  lane->pin(Start::durable);
+  return tree::read_host_list(*lane);
 }
 
 Glance glance_at_member(const std::filesystem::path& path) {

@@ -24,6 +24,7 @@ bool has_database_at(const std::filesystem::path& path);
 
 Glance glance_at(Database& database);
 Glance glance_at(const std::filesystem::path& path);
-Glance glance_at_member(const std::filesystem::path& path);  // Errc::invalid_argument if it is none
+Glance glance_at_member(const std::filesystem::path& path);   // Errc::invalid_argument if it is none
+std::string host_list_at(const std::filesystem::path& path);  // as protocol/host_list.h encodes it
 
 }  // namespace wharf::cluster

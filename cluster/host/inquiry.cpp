@@ -8,7 +8,6 @@ namespace wharf::cluster {
 namespace {
 
 constexpr Time greeting_wait_max = std::chrono::seconds(1);
-constexpr const char* caller_name = "-inquiry";  // since a twin would refuse its own
 
 bool may_have_record(const EtcdOptions& etcd, const RelayOptions& options) try {
   return Etcd(etcd, options.database).find().has_value();
@@ -19,17 +18,14 @@ bool may_have_record(const EtcdOptions& etcd, const RelayOptions& options) try {
 
 enum class Purpose { find_quorum, find_twin, found_quorum };
 
-std::optional<Greeting> greet(const RelayOptions& options, const std::string& address, Purpose purpose,
-                              std::optional<uint64_t> led_epoch = {}) {
+std::optional<Greeting> greet(const RelayOptions& options, const std::string& address, Purpose purpose) {
   std::signal(SIGPIPE, SIG_IGN);
   const TlsContext tls(read_key_file(options.key_file));
   const Greeting ours{.database = options.database,
                       .page_format = options.page_format,
-                      .from = led_epoch ? options.name : caller_name,
+                      .from = an_inquirer,
                       .to = the_primary,
-                      .address = options.address,
-                      .leads = led_epoch.has_value(),
-                      .epoch = led_epoch.value_or(0)};
+                      .address = options.address};
   Dialer dialer;
   std::optional<Connection> connection;
   std::string failure = "it did not greet in time";
@@ -86,16 +82,6 @@ void check_no_peer_has_a_quorum(const RelayOptions& options) {
     const std::optional<Greeting> theirs = greet_other(options, address, Purpose::found_quorum);
     if (theirs && !theirs->etcd.empty()) throw Refused(is_in_unlisted_quorum(theirs->from));
   }
-}
-
-Greetings greet_as_primary(RelayOptions options, uint64_t epoch) {
-  options.log = [](const std::string& /*line*/) {};
-  Greetings greetings;
-  for (const std::string& address : options.join) {
-    if (address != options.address && !greetings.contains(address))
-      greetings[address] = greet(options, address, Purpose::found_quorum, epoch);
-  }
-  return greetings;
 }
 
 std::string is_in_unlisted_quorum(const Name& peer) {

@@ -17,9 +17,6 @@ bool finds_quorum(const RelayOptions& options);
 void check_no_peer_has_a_quorum(const RelayOptions& options);
 // Whether a relay with this one's name answers at another address. Throws Refused if one there has another key.
 bool finds_twin(const RelayOptions& options, const std::string& address);
-using Greetings = std::map<std::string, std::optional<Greeting>>;  // for each address that is to be joined
-// The peer takes this host for a primary of that epoch, and steps down if it is an earlier one. None if it does not answer.
-Greetings greet_as_primary(RelayOptions options, uint64_t epoch);
 std::string is_in_unlisted_quorum(const Name& peer);  // for the operator
 
 }  // namespace wharf::cluster

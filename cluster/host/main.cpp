@@ -12,7 +12,6 @@
 #include "host/commands.h"
 #include "host/glance.h"
 #include "host/service.h"
-#include "host/succession.h"
 #include "host/while_primary.h"
 #include "terminal.h"
 
@@ -96,11 +95,11 @@ void add_etcd_options(CLI::App& app, EtcdOptions& etcd) {
 }
 
 std::optional<archive::YieldName> find_yield(const std::filesystem::path& database) try {
-  const std::optional<Yield> yield = last_yield(Home(database));
+  const std::optional<HostRecord::Yield> yield = Home(database).record().get().yield;
   if (!yield) return std::nullopt;
   return archive::YieldName{yield->to_epoch, {yield->last.number, yield->last.digest}};
 } catch (const Refused&) {
-  return std::nullopt;  // only the relay's user may read its notes
+  return std::nullopt;  // only the relay's user may read its record
 }
 
 // A new standby has no database until its first copy is whole.
@@ -180,8 +179,9 @@ void add_relay_options(CLI::App& app) {
   const CLI::Option* archives = add_archiver_options(app, given->archiving);
   CLI::Option* key = app.add_option("--key", relay.key_file, "The cluster's key file")->type_name("FILE");
   key->needs(app.add_option("--listen", relay.listen, "Where to listen")->type_name("HOST:PORT"));
-  app.add_option("--join", relay.join,
-                 "Where a standby looks for the primary. Give it for each host that may be that")
+  app.add_option(
+         "--join", relay.join,
+         "Where a standby looks for the primary, and whom a primary asks as it starts. Give it for each host")
       ->delimiter(',')
       ->allow_extra_args(false)
       ->type_name("HOST:PORT");
@@ -257,15 +257,13 @@ class ClusterCommands {
             "Confirm commits on the primary alone. Those that no standby has yet are lost with its host")
         ->excludes("--etcd");
     add_status(result);
-    add("promote", "Make this standby the primary", [this] {
-      if (!accepts_loss_)
-        throw Refused(
-            "any commit that has not reached this standby would be lost; if you accept that, give "
-            "--accept-loss");
-      return promote(target());
-    }).add_flag("--accept-loss", accepts_loss_, "Give up the commits that have not reached this standby");
-    add("demote", "Make this primary a standby, and send its last commits",
-        [this] { return demote(target()); });
+    add("promote", "Make this standby the primary", [this] { return promote(target(), accepts_loss_); })
+        .add_flag(
+            "--accept-loss", accepts_loss_,
+            "Give up the commits that have not reached this standby. It is not needed after `demote --to`");
+    add("demote", "Make this primary a standby, and send its last commits", [this] {
+      return demote(target(), name_);
+    }).add_option("--to", name_, "The standby that is to be promoted next, with no loss");
     add("switch", "With etcd: move the primary to another host, and lose nothing",
         [this] { return switch_primary(target(), name_); })
         .add_option("--to", name_, "That host's name")
@@ -275,7 +273,7 @@ class ClusterCommands {
         .add_option("NAME", name_, "That host's name")
         ->required();
     add("remove", "Take a host out of the cluster", [this] { return remove_member(target(), name_); })
-        .add_option("NAME", name_, "That host's name")
+        .add_option("NAME", name_, "That host's name or, without etcd, its address in --join")
         ->required();
     add("leave", "Make this primary an ordinary database again", [this] { return leave_cluster(target()); });
     add_bare("run", "Run a program only while this host is the primary")

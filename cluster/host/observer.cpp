@@ -4,7 +4,6 @@ namespace wharf::cluster {
 namespace {
 
 constexpr Time quiet_max = std::chrono::milliseconds(200);  // a few heartbeats
-constexpr Time retry_gap = std::chrono::seconds(1);
 
 double seconds_in(Time time) {
   return std::chrono::duration<double>(time).count();
@@ -48,29 +47,9 @@ void Observer::look(Time now) {
     if (std::exchange(heard_at_, status.heard_at) != status.heard_at)
       engine_.note_primary(relay_.address_of(status.primary), own + status.lag);
   }
-  // The operator may promote this host, and later that one again.
-  const Name followed = status.role == Role::standby && relay_.record() == nullptr ? status.primary : "";
-  if (std::exchange(noted_primary_, followed) != followed && !followed.empty())
-    unwritten_primary_.emplace(followed, printable(relay_.address_of(followed)));
-  std::erase_if(noted_, [&](const auto& each) { return !status.standbys.contains(each.first); });
   for (const auto& [name, standby] : status.standbys) {
     if (!standby.has_parted) synced_[name] = standby.synced;
-    if (relay_.record() != nullptr) continue;
-    const auto [noted, is_new] = noted_.try_emplace(name, printable(relay_.address_of(name)));
-    if (is_new) unwritten_[name] = noted->second;
   }
-  write_notes(now);
-}
-
-// One that fails, as on a full disk, is tried again, even once its host has left.
-void Observer::write_notes(Time now) {
-  if (now < write_at_) return;
-  write_at_ = now + retry_gap;
-  if (unwritten_primary_) home_.note_primary(unwritten_primary_->first, unwritten_primary_->second);
-  unwritten_primary_.reset();
-  for (auto standby = unwritten_.begin(); standby != unwritten_.end(); standby = unwritten_.erase(standby))
-    home_.add_standby(standby->first, standby->second);
-  write_at_ = {};
 }
 
 // None for a commit from before this relay first looked.
@@ -144,12 +123,15 @@ void Observer::list_weaknesses(const Condition& own, HostReport& report) const {
 }
 
 void Observer::describe_primary(const Status& status, Time now, HostReport& report) const {
-  std::map<Name, std::string> addresses = noted_;
+  std::map<Name, std::string> addresses;
   if (const Record* record = relay_.record()) {
     for (const auto& [name, member] : record->members) addresses[name] = member.address;
     addresses.erase(record->primary);
   } else {
-    addresses.merge(home_.standbys());
+    for (const auto& [name, standby] : status.standbys) addresses[name] = relay_.address_of(name);
+    for (const ListedHost& host : lagging_.hosts().hosts) {
+      if (!host.is_lost() && host.name != relay_.options().name) addresses.emplace(host.name, host.address);
+    }
   }
   for (const auto& [name, address] : addresses) {
     StandbyReport& standby =

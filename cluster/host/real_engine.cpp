@@ -8,6 +8,7 @@
 #include "host/glance.h"
 #include "host/log_end_note.h"
 #include "replica/tap.h"
+#include "tree/host_list_room.h"
 
 namespace wharf::cluster {
 namespace {
@@ -144,14 +145,23 @@ uint64_t epoch_by_clock() {
   return static_cast<uint64_t>(std::max<int64_t>(platform::file_time_now() / platform::millisecond, 0));
 }
 
-void RealEngine::begin_own_epoch() {
-  const uint64_t epoch = std::max(replica_.value().last().epoch + 1, epoch_by_clock());
-  replica_->begin_epoch(epoch, replica::Confirming::alone);
+void RealEngine::found(uint64_t epoch, std::string_view host_list) {
+  keep_log();
+  replica_.value().begin_epoch(epoch, replica::Confirming::alone, host_list);
 }
 
-void RealEngine::found() {
-  keep_log();
-  begin_own_epoch();
+size_t RealEngine::host_list_bytes_max() const {
+  return pager().body_bytes() - tree::host_list_offset;
+}
+
+void RealEngine::commit_host_list(std::string_view bytes) {
+  replica_.value().commit_host_list(bytes);
+  confirm_all();
+}
+
+void RealEngine::settle() {
+  confirm_all();
+  replica_.value().settle_confirmed();
 }
 
 void RealEngine::leave() {
@@ -166,14 +176,14 @@ void RealEngine::check_may_lead() const {
     fail(Errc::invalid_argument, path_, "has no whole copy, so it cannot become the primary");
 }
 
-std::string RealEngine::promote() {
+std::string RealEngine::promote(uint64_t epoch, std::string_view host_list) {
   check_may_lead();
   const bool was_primary = replica_.value().confirms_alone();
   const replica::Place last = replica_->last();
   receiver().discard();
   receiver_.reset();
   try {
-    begin_own_epoch();
+    replica_->begin_epoch(epoch, replica::Confirming::alone, host_list);
   } catch (const Error& error) {
     if (!replica_->confirms_alone()) throw;
     fail(Errc::outcome_unknown, path_,
@@ -183,16 +193,11 @@ std::string RealEngine::promote() {
   return concat("This host is the primary now, with the commits up to ", last.number, ".");
 }
 
-std::string RealEngine::stop_writers() {
+void RealEngine::stop_writers() {
   if (!allows_writes()) fail(Errc::invalid_argument, path_, "is not the primary");
   is_draining_ = true;
   replica_.value().allow_writes(false);
   confirm_all();
-  return as_a_standby();
-}
-
-std::string RealEngine::as_a_standby() const {
-  return concat("This host is a standby now, with the commits up to ", stream_end(), ".");
 }
 
 void RealEngine::suspend() {
@@ -345,6 +350,7 @@ bool RealEngine::take_part(const CopyPart& part) try {
     install_copy();
     return true;
   }
+  if (!has_quorum_) remove_marks_of_no_epoch(path_);  // an open primary of lagging standbys has sent it
   copy.install_as(path_, has_quorum_ ? replica::Confirming::by_quorum : replica::Confirming::alone,
                   give_rights_);
   receiver_.reset();

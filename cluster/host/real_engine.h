@@ -46,6 +46,7 @@ class RealEngine final : public Engine {
 
   bool has_quorum() const { return has_quorum_; }
   bool has_database() const { return replica_.has_value(); }
+  bool has_history() const { return replica_ && !replica_->is_copying(); }  // half of a copy is none
   Pager& pager() const;
   bool has_lost_database() const;                                  // since its file was moved or deleted
   const std::string& database_id() const { return database_id_; }  // empty if it has none
@@ -54,19 +55,25 @@ class RealEngine final : public Engine {
   std::vector<PageId> damaged_pages() { return patrol_ ? patrol_->damaged() : std::vector<PageId>(); }
 
   // The operator's changes, for a cluster whose standbys may lag. They throw Error, and any text is for the operator.
-  void found();
+  void found(uint64_t epoch, std::string_view host_list);
   void leave();
   void check_may_lead() const;
-  std::string promote();
+  void settle();  // syncs and confirms all that a standby has
+  std::string promote(uint64_t epoch, std::string_view host_list);
   // Stops the writers for good. The protocol goes on leading until `stop_leading`, so that it can send the last commits.
-  std::string stop_writers();
+  void stop_writers();
   uint64_t stream_end() const { return replica_.value().last().number; }
   void stop_leading() { is_draining_ = false; }
-  std::string as_a_standby() const;
   // The first durably holds the writers of a primary, which leads on as after `stop_writers`. The second takes that back, in the same epoch.
   void suspend();
   void resume() { replica_.value().confirm_alone_again(); }
-  void keep_place() { replica_.value().open_as_primary(); }
+  bool confirms_alone() const { return replica_ && replica_->confirms_alone(); }
+  bool is_open() const { return replica_ && replica_->is_opened_as_primary(); }
+  void open_as_primary() { replica_.value().open_as_primary(); }
+  // As in Replica.
+  std::string host_list() { return replica_.value().host_list(); }
+  size_t host_list_bytes_max() const;
+  void commit_host_list(std::string_view bytes);
 
   Point last() const override;
   uint64_t durable() const override { return has_history() ? replica_->durable() : 0; }
@@ -98,11 +105,8 @@ class RealEngine final : public Engine {
   void release_reads(uint64_t ticket) override;
 
  private:
-  // With half of a copy it counts as empty.
-  bool has_history() const { return replica_ && !replica_->is_copying(); }
   void open();
   bool has_outlived_quorum() const;
-  void begin_own_epoch();
   void note_features();
   void keep_log();
   replica::CopyReceiver& receiver() const;

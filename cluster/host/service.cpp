@@ -8,7 +8,6 @@
 #include "host/glance.h"
 #include "host/inquiry.h"
 #include "host/rights.h"
-#include "host/succession.h"
 
 namespace wharf::cluster {
 namespace {
@@ -20,7 +19,6 @@ constexpr Time watch_nap = std::chrono::milliseconds(100);
 constexpr Time lagging_batch_gap = std::chrono::milliseconds(1);
 constexpr Time enrol_gap = std::chrono::milliseconds(500);
 constexpr Time command_patience = std::chrono::seconds(30);
-constexpr Time rival_patience = std::chrono::seconds(3);
 
 RelayOptions options_for_database(RelayOptions options, const std::string& database) {
   options.database = database;
@@ -54,11 +52,7 @@ std::optional<Home> try_lock_home(const ServiceOptions& options) {
 Home locked_home(const ServiceOptions& options) {
   const Time deadline = steady_now() + command_patience;
   for (bool is_first = true;; is_first = false) {
-    if (std::optional<Home> home = try_lock_home(options)) {
-      note_lost_standbys(*home);
-      require_roll_call(*home);
-      return std::move(*home);
-    }
+    if (std::optional<Home> home = try_lock_home(options)) return std::move(*home);
     if (ask_relay(Home(options.database), order::status, Time()).has_relay || steady_now() > deadline ||
         options.engine.handle.interrupted())
       fail(Errc::busy, options.database.string(), "already has a relay, or a command is at work on it");
@@ -97,12 +91,16 @@ Service::Service(ServiceOptions options)
     : options_(std::move(options)),
       home_(locked_home(options_)),
       engine_(home_.database(), home_.directory(), options_.engine),
+      lagging_(engine_, home_.record(),
+               {options_.relay.name, options_.relay.address, options_.relay.join,
+                settings_for(options_.silence, false)},
+               [this](const std::string& line) { options_.relay.log(printable(line)); }),
       relay_(relay_options(options_, engine_), engine_),
       desk_(home_),
-      observer_(home_, engine_, relay_),
-      spare_(home_.database()),
-      roll_call_(home_, engine_, options_for_database(options_.relay, {})) {
-  put_up_with([&] { home_.claim_name(); });
+      observer_(lagging_, engine_, relay_),
+      spare_(home_.database()) {
+  relay_.report_to(lagging_);
+  put_up_with([&] { claim_name(); });
   put_up_with([&] { tend_rights(); });
   engine_.give_rights_by([this](const std::string& path) { give_peers_rights(path, relay_.conditions()); });
   engine_.end_spare_by([this] { spare_.end(); });
@@ -115,32 +113,36 @@ Service::Service(ServiceOptions options)
     etcd.key_file = saved->etcd.key_file;
   }
   if (etcd.endpoints.empty()) {
-    if (!engine_.has_quorum()) stop_seeking_quorum(home_, engine_, options_.relay.log);
+    if (!engine_.has_quorum()) lagging_.stop_seeking_quorum();
   } else if (saved || engine_.has_quorum()) {
     const uint64_t epoch = engine_.last().epoch;
-    if (engine_.allows_writes() && !was_unseated(home_, epoch))
-      note_founder(home_, epoch);  // `init` was cut short
+    if (engine_.allows_writes() && home_.record().get().suspended_epoch != epoch)  // `init` was cut short
+      home_.record().change([&](HostRecord& record) { record.founder_epoch = epoch; });
     take_up_etcd(etcd.endpoints, engine_.database_id());
   } else {
-    if (engine_.takes_writes()) engine_.keep_place();
-    founding_.emplace(home_, engine_, options_for_database(options_.relay, {}), options_.duty);
+    founder_.emplace(engine_, options_for_database(options_.relay, {}), options_.duty);
+    lagging_.seek_quorum();
     relay_.step();  // so that its first greeting has its role
   }
-  // Or else the first open after a first standby has come would hold the session.
-  if (!engine_.has_quorum() && engine_.takes_writes()) engine_.keep_place();
-  put_up_with([&] { end_roll_call_waiver(home_); });
   if (engine_.has_quorum()) relay_.await_etcd();  // of which a member tells it, if its home was lost
   engine_.start_ringing([this] { relay_.ring(); }, [this](const std::string& line) { relay_.log(line); });
+  put_up_with([&] { tend_lagging(steady_now()); });
+}
+
+void Service::claim_name() {
+  if (has_claimed_name_) return;
+  home_.claim_name(options_.relay.name, options_.relay.address);
+  has_claimed_name_ = true;
 }
 
 void Service::take_up_etcd(const std::vector<std::string>& endpoints, const std::string& database) {
   Enrolment enrolment{options_.relay.etcd, database, options_.relay.name, options_.relay.address};
   if (enrolment.etcd.endpoints.empty()) enrolment.etcd.endpoints = endpoints;
   enrolment.client();  // which checks them
-  enrolment.write(home_);
+  home_.record().change([&](HostRecord& record) { enrolment.put_in(record); });
   if (!database.empty()) engine_.join_quorum(database);
   enrolment_ = std::move(enrolment);
-  founding_.reset();
+  founder_.reset();
   relay_.await_etcd();
   relay_.set_database(database);
 }
@@ -148,10 +150,7 @@ void Service::take_up_etcd(const std::vector<std::string>& endpoints, const std:
 // It waits for etcd, but the relay has no link until then.
 void Service::enrol_if_due(Time now) {
   if (relay_.record() != nullptr) return;
-  if (founding_ && engine_.has_database()) {
-    if (!founding_->tend(now)) return;
-    take_up_etcd({}, engine_.database_id());
-  }
+  if (founder_ && engine_.has_database()) return;
   const bool knows_all = enrolment_ && !enrolment_->database.empty();
   if (const auto invitation = relay_.take_invitation(); invitation && !knows_all)
     take_up_etcd(etcd_urls_of(*invitation), invitation->database);
@@ -162,7 +161,7 @@ void Service::enrol_if_due(Time now) {
     if (other && finds_twin(options_for_database(options_.relay, enrolment_->database), *other))
       throw Refused(concat("the relay at ", *other, " already has the name '", options_.relay.name,
                            "'; stop that, or use --name"));
-  } else if (is_founder(home_, engine_.last().epoch)) {
+  } else if (home_.record().get().founder_epoch == engine_.last().epoch) {
     check_no_peer_has_a_quorum(options_for_database(options_.relay, enrolment_->database));
   }
   enrol(home_, *enrolment_, options_.duty, engine_.last());
@@ -171,34 +170,23 @@ void Service::enrol_if_due(Time now) {
   last_trouble_.clear();
 }
 
-// Whatever this host went on to commit would part its history further from the one that the operator chose last.
-void Service::yield_to_a_later_primary() {
+void Service::tend_lagging(Time now) {
+  if (enrolment_) return;
+  bool has_passed_roll_call = false;
+  if (!engine_.has_quorum())
+    put_up_with([&] { has_passed_roll_call = lagging_.tend(relay_.node().status(), now); });
+  if (founder_ && engine_.has_database() && founder_->tend(has_passed_roll_call, now))
+    take_up_etcd({}, engine_.database_id());
+}
+
+void Service::join_a_rivals_quorum() {
   const std::optional<Greeting> rival = relay_.take_rival();
   if (!rival || !engine_.allows_writes()) return;
-  if (shows_quorum(options_for_database(options_.relay, engine_.database_id()), *rival)) {
-    options_.relay.log("'" + rival->from + "' is in a quorum of this database, so this host joins that");
-    note_unseated(home_, engine_.last().epoch);
-    return take_up_etcd(etcd_urls_of(*rival), engine_.database_id());
-  }
-  if (!rival->etcd.empty())
+  if (!shows_quorum(options_for_database(options_.relay, engine_.database_id()), *rival))
     throw Refused("'" + rival->from + "' has a primary of its own; demote this host, or that primary");
-  if (!outranks(*rival)) yield_to(home_, engine_, *rival, options_.relay.log);
-}
-
-// Epochs come from clocks, which may be wrong. So a host that has just returned goes on only if it knows that it took the rival's place.
-bool Service::outranks(const Greeting& rival) {
-  const Time now = steady_now();
-  if (now - std::exchange(rival_seen_at_, now) > rival_patience) rival_met_at_ = now;
-  const uint64_t epoch = engine_.last().epoch;
-  if (!may_show_successor(home_, epoch, rival)) return true;
-  return rival.epoch <= epoch && now >= is_new_until_ &&
-         (rival.epoch < epoch || now - rival_met_at_ < rival_patience);
-}
-
-void Service::tend_epochs() {
-  if (engine_.has_quorum()) return;
-  const uint64_t epoch = engine_.last().epoch;
-  if (std::exchange(noted_epoch_, epoch) != epoch) note_epoch(home_, epoch);
+  options_.relay.log("'" + rival->from + "' is in a quorum of this database, so this host joins that");
+  lagging_.note_suspension();
+  take_up_etcd(etcd_urls_of(*rival), engine_.database_id());
 }
 
 void Service::tend_rights() {
@@ -226,6 +214,7 @@ void Service::tend_marks(Time now) {
   if (is_unlisted && unmark_if_removed()) return;
   if (now < mark_at_) return;
   const bool is_first = std::exchange(mark_at_, now + mark_gap) == Time();
+  if (!is_first) lagging_.mark_again();
   if (!engine_.mark_machine() && is_first)
     options_.relay.log(
         "nothing outside the database's volume says that it is in a cluster; let this user write to "
@@ -258,14 +247,13 @@ void Service::run() {
     const Time now = steady_now();
     if (now < look_at) continue;
     look_at = now + Settings().tick() / 2;
+    put_up_with([&] { tend_lagging(now); });
     put_up_with([&] { observer_.look(now); });
     put_up_with([&] { tend_capacity(engine_, relay_); });
     put_up_with([&] { relay_.share(observer_.condition(mode_, probe_.failure())); });
     put_up_with([&] { desk_.serve(std::bind_front(&Service::answer, this), now); });
     put_up_with([&] { enrol_if_due(now); });
-    put_up_with([&] { yield_to_a_later_primary(); });
-    put_up_with([&] { roll_call_.tend(relay_.node().status(), now); });
-    put_up_with([&] { tend_epochs(); });
+    put_up_with([&] { join_a_rivals_quorum(); });
     put_up_with([&] { mark_epoch_once(); });
     put_up_with([&] { spare_.tend(relay_, now); });
     // Otherwise the two would keep ending each other's sessions.
@@ -278,6 +266,7 @@ void Service::run() {
     if (engine_.has_lost_database())
       throw Error(Errc::io, home_.database().string() + ": was moved or deleted, so its relay stops");
     put_up_with([&] { engine_.tend(relay_.node().status()); });
+    put_up_with([&] { claim_name(); });
     put_up_with([&] { tend_marks(now); });
     put_up_with([&] { tend_rights(); });
     put_up_with([&] { probe_.tend(engine_.durable()); });
@@ -329,8 +318,18 @@ HostReport Service::report() {
     };
     report.problems.push_back(printable(caught(complain, Errc::busy).value().what()));
   }
-  if (engine_.may_be_replaced()) report.problems.push_back(roll_call_.problem());
-  if (founding_) report.problems.push_back(founding_->problem());
+  if (!engine_.has_quorum() && !enrolment_) {
+    for (const std::string& problem : lagging_.problems(steady_now()))
+      report.problems.push_back(printable(problem));
+  }
+  if (founder_) {
+    std::string cause = founder_->obstacle();
+    if (cause.empty() && !lagging_.leads())
+      cause = "start the primary's relay with --etcd too, or promote this host";
+    if (cause.empty()) cause = lagging_.obstacles(steady_now());
+    report.problems.push_back(printable("the relay was given etcd, but no quorum has been founded: " +
+                                        (cause.empty() ? "it is asking the other hosts" : cause)));
+  }
   if (enrolment_ && relay_.record() == nullptr)
     report.problems.emplace_back("etcd has not listed this host yet");
   if (const std::vector<PageId> damaged = engine_.damaged_pages(); !damaged.empty()) {
@@ -347,25 +346,39 @@ HostReport Service::report() {
 std::string Service::answer(const std::string& request, bool is_trusted) try {
   if (request == order::status) return order::done + as_json(report());
   if (!is_trusted) throw Refused("only root and the relay's own user may change its role");
-  if (request != order::demote && relay_.meets_other_version())
+  const std::string verb = request.substr(0, request.find(' '));
+  const std::string argument = request.substr(std::min(verb.size() + 1, request.size()));
+  if (verb != order::demote && verb != order::remove && relay_.meets_other_version())
     throw Refused("a host of another release is still there, and may be the primary; upgrade it first");
   if (request == order::may_seize) return {order::done};
   if (relay_.record() != nullptr || engine_.has_quorum())
     throw Refused("etcd elects this cluster's primary; use `wharf cluster switch`");
-  if (request == order::demote) return order::done + demote();
-  if (request != order::promote) throw Refused("the relay does not know that command; restart it");
+  if (verb == order::demote) return order::done + demote(argument);
+  if (verb == order::remove) return order::done + lagging_.remove(argument);
+  if (verb != order::promote && verb != order::take_over)
+    throw Refused("the relay does not know that command; restart it");
+  return order::done + promote(verb == order::promote);
+} catch (const std::runtime_error& error) {
+  const auto* own = dynamic_cast<const Error*>(&error);
+  if (own != nullptr && own->code() == Errc::outcome_unknown)
+    return order::in_doubt + std::string(error.what());
+  if (own != nullptr && own->code() == Errc::not_found) return order::not_found + std::string(error.what());
+  return order::refused + std::string(error.what());
+}
+
+std::string Service::promote(bool accepts_loss) {
   const Status status = relay_.node().status();
-  if (status.role == Role::standby && steady_now() - status.heard_at < options_.silence)
+  if (accepts_loss && !lagging_.is_successor() && status.role == Role::standby &&
+      steady_now() - status.heard_at < options_.silence)
     throw Refused("the primary '" + status.primary +
                   "' is still there; run `wharf cluster demote` on it first");
-  if (founding_) {
-    founding_->force();
+  if (founder_) {
+    if (!accepts_loss) throw Refused("this would found a quorum without the other hosts; give --accept-loss");
+    founder_->force();
     put_up_with([&] { take_up_etcd({}, engine_.database_id()); });  // or else once it finds the record
-    return order::done +
-           std::string("This host has founded the quorum, and takes commits once a second host has joined.");
+    return "This host has founded the quorum, and takes commits once a second host has joined.";
   }
-  std::string text = order::done + promote_host(home_, engine_);
-  is_new_until_ = {};
+  std::string text = lagging_.promote(accepts_loss);
   try {
     relay_.ring();
     relay_.turn();
@@ -373,16 +386,13 @@ std::string Service::answer(const std::string& request, bool is_trusted) try {
     failure_ = std::current_exception();  // which ends the relay, but the promotion stands
   }
   return text;
-} catch (const std::runtime_error& error) {
-  const auto* own = dynamic_cast<const Error*>(&error);
-  if (own != nullptr && own->code() == Errc::outcome_unknown)
-    return order::in_doubt + std::string(error.what());
-  return order::refused + std::string(error.what());
 }
 
-std::string Service::demote() {
-  const ScopeExit stop([&]() noexcept { engine_.stop_leading(); });
-  std::string text = demote_host(home_, engine_);
+std::string Service::demote(const Name& successor) {
+  const ScopeExit stop([&]() noexcept {
+    if (!lagging_.leads()) engine_.stop_leading();
+  });
+  std::string text = lagging_.demote(successor);
   const auto has_all = [&](const auto& each) { return each.second.synced >= engine_.stream_end(); };
   const auto is_done = [&](const auto& each) { return has_all(each) || each.second.has_parted; };
   const Time deadline = steady_now() + drain_max;
@@ -393,6 +403,14 @@ std::string Service::demote() {
   for (const auto& each : relay_.node().status().standbys) {
     if (has_all(each)) names += (names.empty() ? "" : ", ") + each.first;
   }
+  const Status status = relay_.node().status();
+  if (const auto heir = status.standbys.find(successor); heir != status.standbys.end() && has_all(*heir))
+    return text + " '" + successor + "' has them all, so run `wharf cluster promote` there.";
+  if (!successor.empty())
+    throw Error(Errc::outcome_unknown,
+                text + " '" + successor +
+                    "' may not have them all. If `wharf cluster promote` is refused there, run it here with "
+                    "--accept-loss, which loses nothing");
   return text +
          (names.empty() ? " No standby is known to have them all." : " These have them all: " + names + ".");
 }

@@ -4,9 +4,9 @@
 #include "host/desk.h"
 #include "host/disk_probe.h"
 #include "host/enrolment.h"
-#include "host/founding.h"
+#include "host/lagging_host.h"
 #include "host/observer.h"
-#include "host/roll_call.h"
+#include "host/quorum_founder.h"
 #include "host/spare_process.h"
 
 namespace wharf::cluster {
@@ -36,37 +36,35 @@ class Service {
   void watch(const std::stop_token& stop);
   void take_up_etcd(const std::vector<std::string>& endpoints, const std::string& database);
   void enrol_if_due(Time now);
-  void yield_to_a_later_primary();
-  bool outranks(const Greeting& rival);
-  void tend_epochs();
+  void tend_lagging(Time now);
+  void join_a_rivals_quorum();
+  void claim_name();
   void tend_rights();
   bool unmark_if_removed();
   void mark_epoch_once();
   void tend_marks(Time now);
   std::string answer(const std::string& request, bool is_trusted);
   HostReport report();
-  std::string demote();
+  std::string promote(bool accepts_loss);
+  std::string demote(const Name& successor);
   void put_up_with(const std::function<void()>& work);
 
   ServiceOptions options_;
   Home home_;
   std::optional<Enrolment> enrolment_;  // if etcd elects the primary
   RealEngine engine_;
+  LaggingHost lagging_;  // until the host is in a quorum
   Relay relay_;
   Desk desk_;
   Observer observer_;
   SpareProcess spare_;
-  RollCall roll_call_;
   DiskProbe probe_{home_};
-  std::optional<Founding> founding_;  // if the relay was given etcd, until the host is in a quorum
-  uint32_t mode_ = 0;                 // as in Condition
-  std::mutex mutex_;                  // for all of this object, while `run` runs
-  std::exception_ptr failure_;        // of the thread that watches the engine
-  uint64_t noted_epoch_ = 0;
+  std::optional<QuorumFounder> founder_;  // if the relay was given etcd, until the host is in a quorum
+  uint32_t mode_ = 0;                     // as in Condition
+  std::mutex mutex_;                      // for all of this object, while `run` runs
+  std::exception_ptr failure_;            // of the thread that watches the engine
+  bool has_claimed_name_ = false;
   Time enrol_at_{};
-  Time is_new_until_ = steady_now() + std::chrono::seconds(10);  // or until this relay promotes its host
-  Time rival_met_at_{};
-  Time rival_seen_at_{};
   Time mark_at_{};
   bool has_marked_epoch_ = false;
   std::string last_trouble_;
@@ -78,11 +76,14 @@ namespace order {
 inline constexpr const char* status = "status";
 inline constexpr const char* promote = "promote";
 inline constexpr const char* may_seize = "may-seize";  // before a quorum's promotion
-inline constexpr const char* demote = "demote";
+inline constexpr const char* take_over = "take-over";  // a promotion that must lose nothing
+inline constexpr const char* demote = "demote";        // with a space and the successor, if there is one
+inline constexpr const char* remove = "remove";        // with a space and the host
 // An answer starts with one of these.
 inline constexpr char done = '+';
 inline constexpr char refused = '-';
 inline constexpr char in_doubt = '?';
+inline constexpr char not_found = '0';
 }  // namespace order
 
 }  // namespace wharf::cluster

@@ -21,8 +21,9 @@ concept Is = std::same_as<std::remove_const_t<Value>, Type>;
 template <class Value>
 auto fields(Value& v) {
   if constexpr (Is<Value, Greeting>)
-    return std::tie(v.version, v.database, v.page_format, v.from, v.to, v.address, v.leads, v.epoch, v.etcd,
+    return std::tie(v.version, v.database, v.page_format, v.from, v.to, v.address, v.standing, v.etcd,
                     v.message_kinds);
+  if constexpr (Is<Value, Standing>) return std::tie(v.leads, v.is_open, v.is_sure, v.epoch, v.number);
   if constexpr (Is<Value, Point>) return std::tie(v.epoch, v.number, v.digest);
   if constexpr (Is<Value, Commit>) return std::tie(v.point, v.bytes);
   if constexpr (Is<Value, CopyCursor>) return std::tie(v.point, v.offset);

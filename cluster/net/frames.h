@@ -10,6 +10,7 @@
 #include <string_view>
 
 #include "protocol/messages.h"
+#include "protocol/roll_call.h"
 
 namespace wharf::cluster {
 
@@ -18,6 +19,8 @@ inline constexpr size_t frame_bytes_max = 64 << 20;
 
 // Whom a standby greets when it knows only an address.
 inline constexpr const char* the_primary = "*";
+// The name under which a relay only asks for a greeting, before it joins. A peer with its own name would refuse that.
+inline constexpr const char* an_inquirer = "-inquiry";
 
 struct Greeting {
   uint64_t version = protocol_version;  // comes first in every version
@@ -26,8 +29,7 @@ struct Greeting {
   Name from;
   Name to;              // empty from the end that accepted
   std::string address;  // at which others reach it
-  bool leads = false;   // the operator has made it the primary
-  uint64_t epoch = 0;   // of its last commit, unless etcd elects the primary
+  Standing standing{};  // all zeros if etcd elects the primary
   std::string etcd;     // its URLs, with commas between them, if that elects the primary instead
   uint64_t message_kinds = std::variant_size_v<Message>;
 

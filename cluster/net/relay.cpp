@@ -225,9 +225,8 @@ void Relay::dial_peers() {
     for (const std::string& address : options_.join) dial(the_primary, address);
   } else {
     failures_.clear();
-    if (!leads_alone() || steady_now() < look_for_rivals_at_) return;
-    look_for_rivals_at_ = steady_now() + rival_look_gap;
-    for (const std::string& address : options_.join) dial(the_primary, address);
+    if (!leads_alone() || host_ == nullptr) return;
+    for (const std::string& address : host_->addresses_to_ask(steady_now())) dial(the_primary, address);
   }
 }
 
@@ -254,14 +253,20 @@ void Relay::dial(const Name& peer, const std::string& address) try {
   if (!leads_alone()) note_failure(peer, address, refused.what());
 }
 
+Standing Relay::standing() const {
+  if (!fixed_) return {};
+  Standing own = host_ != nullptr ? host_->standing() : Standing{.is_open = true};
+  own.leads = leads_alone() && !awaits_etcd_;
+  return own;
+}
+
 void Relay::add_link(Descriptor socket, const Name& peer, const std::string& address) {
   Greeting greeting{.database = options_.database,
                     .page_format = options_.page_format,
                     .from = options_.name,
                     .to = peer,
                     .address = options_.address,
-                    .leads = leads_alone() && !awaits_etcd_,
-                    .epoch = fixed_ ? engine_.last().epoch : 0};
+                    .standing = standing()};
   for (const std::string& url : options_.etcd.endpoints)
     greeting.etcd += (greeting.etcd.empty() ? "" : ",") + url;
   const auto connection = std::make_shared<SharedConnection>(tls_, std::move(socket), greeting);
@@ -316,11 +321,16 @@ void Relay::pass_round_trips(Link& link) {
 // Where it says no without a cause, our greeting has told the peer why.
 bool Relay::is_of_our_kind(const Link& link, const Greeting& theirs) {
   const bool leads = leads_alone();
-  if (leads && (theirs.leads || (link.looks_for_rival && !theirs.etcd.empty()))) rival_ = theirs;
-  if (link.looks_for_rival || (theirs.to == the_primary && theirs.leads)) return false;
+  if (theirs.from == an_inquirer) return false;
+  if (fixed_ && host_ != nullptr && !is_spare(theirs.from)) {
+    host_->hear({theirs.from, theirs.address, link.was_dialled ? link.address : "", theirs.standing,
+                 !theirs.etcd.empty(), link.made_at});
+  }
+  if (leads && link.looks_for_rival && !theirs.etcd.empty()) rival_ = theirs;
+  if (link.looks_for_rival || (theirs.to == the_primary && theirs.standing.leads)) return false;
   std::erase_if(shunned_until_, [](const auto& each) { return steady_now() >= each.second; });
   if (shunned_until_.contains(theirs.from)) return false;
-  if (theirs.to == the_primary) return leads && !awaits_etcd_;
+  if (theirs.to == the_primary) return leads && !awaits_etcd_ && standing().is_open;
   if (fixed_ && !theirs.etcd.empty()) {
     if (leads) throw Refused("etcd elects its primary, and this host is a primary by itself");
     invitation_ = theirs;
@@ -330,8 +340,18 @@ bool Relay::is_of_our_kind(const Link& link, const Greeting& theirs) {
     throw Refused("it has not yet taken up etcd");
   if (fixed_ && is_spare(theirs.from)) return false;
   if (fixed_ && awaits_etcd_) throw Refused("it does not use etcd");
-  if (link.peer == the_primary && !theirs.leads) throw Refused("'" + theirs.from + "' is not the primary");
+  if (link.peer == the_primary && !theirs.standing.leads)
+    throw Refused("'" + theirs.from + "' is not the primary");
+  if (link.peer == the_primary && !theirs.standing.is_open)
+    throw Refused("'" + theirs.from +
+                  "' may have been replaced, and waits for the other hosts; see its status");
   return true;
+}
+
+void Relay::turn_away(Link& link, const std::string& cause) {
+  link.connection->send(Refusal{cause});
+  link.connection->flush();
+  throw Refused(cause);
 }
 
 void Relay::admit(Link& link, const Greeting& theirs) {
@@ -347,11 +367,14 @@ void Relay::admit(Link& link, const Greeting& theirs) {
   // A machine that was replaced may not know it, and would take its successor's link at each attempt.
   if (earlier != nullptr && (elected_ ? elected_->listens_to(theirs.from) : fixed_ && is_another())) {
     if (link.was_dialled) return close(link);  // one primary under two addresses
-    const std::string cause =
-        "the relay at " + earlier->address + " already has the name '" + theirs.from + "'; use --name";
-    link.connection->send(Refusal{cause});
-    link.connection->flush();
-    throw Refused(cause);
+    turn_away(link,
+              "the relay at " + earlier->address + " already has the name '" + theirs.from + "'; use --name");
+  }
+  try {
+    if (leads_alone() && host_ != nullptr) host_->admit(theirs.from);
+  } catch (const Refused& refused) {
+    shunned_until_[theirs.from] = steady_now() + shun_time;
+    turn_away(link, refused.what());
   }
   if (earlier != nullptr) close(*earlier);
   link.peer = theirs.from;
@@ -396,6 +419,8 @@ void Relay::attempt(Link& link, const std::function<void()>& work) try {
   if (dynamic_cast<const OtherVersion*>(&refused) != nullptr) met_other_version_at_ = steady_now();
   if (fixed_ && dynamic_cast<const ReachedItself*>(&refused) != nullptr) {
     if (link.was_dialled) led_here_at_[link.address] = steady_now();
+    if (link.was_dialled && host_ != nullptr)
+      host_->hear({options_.name, options_.address, link.address, {}, false, link.made_at});
     failures_.erase(link.address);
   } else if (link.peer.empty()) {
     log(std::string("refused a connection: ") + refused.what());

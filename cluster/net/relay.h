@@ -55,7 +55,9 @@ class Relay {
   // The last greeting from a member of such a cluster, to a host that is not yet one.
   std::optional<Greeting> take_invitation() { return std::exchange(invitation_, std::nullopt); }
 
-  // The greeting of another host that the operator has made the primary, while this one is that too.
+  // Without etcd, from now on that host hears every greeting, and says whom a primary asks and admits.
+  void report_to(RollCallHost& host) { host_ = &host; }
+  // The greeting of a quorum's member, while this host is a primary by itself.
   std::optional<Greeting> take_rival() { return std::exchange(rival_, std::nullopt); }
 
   // Tells every peer of this host's condition, and the node what follows from all of them.
@@ -114,6 +116,8 @@ class Relay {
   void pass_round_trips(Link& link);
   bool is_of_our_kind(const Link& link, const Greeting& theirs);
   void admit(Link& link, const Greeting& theirs);
+  Standing standing() const;
+  [[noreturn]] static void turn_away(Link& link, const std::string& cause);
   void carry_out(const Output& output);
   Link* link_to(const Name& peer);
   void attempt(Link& link, const std::function<void()>& work);
@@ -131,6 +135,7 @@ class Relay {
   std::optional<FixedNode> fixed_;
   std::optional<Spare> spare_;
   Participant* participant_ = nullptr;
+  RollCallHost* host_ = nullptr;
   bool awaits_etcd_ = false;
   std::optional<Greeting> invitation_;
   std::optional<Greeting> rival_;
@@ -148,7 +153,6 @@ class Relay {
   Time accept_at_{};
   Time dial_at_{};
   Time lost_link_at_{};  // to the primary
-  Time look_for_rivals_at_{};
   std::optional<Time> met_other_version_at_;
   std::set<std::string> logged_;  // lately, and so not again
   Time forget_logged_at_{};

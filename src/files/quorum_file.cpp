@@ -18,6 +18,7 @@ constexpr const char* quorum_variable = "WHARF_REQUIRE_QUORUM";
 constexpr const char* of_quorum = "quorum";
 constexpr const char* of_any_host = "host";
 constexpr const char* of_epoch = "epoch";
+constexpr const char* of_version = "version";
 constexpr const char* last_resort =
     "/var/tmp/";  // where a mark also holds its database's path, for whoever tidies up
 
@@ -91,21 +92,17 @@ void remove_marks(const Path& main, const File* file, const char* kind) {
   }
 }
 
-bool has_relays_note(const Path& main, const char* name) {
-  return platform::size_of(concat(relay_directory_of(main), "/", name)).has_value();
-}
-
 bool is_claimed_by_relay(const Path& main) {
-  if (!has_relays_note(main, host_file_name)) return false;
   const Path directory = relay_directory_of(main);
+  if (!platform::size_of(concat(directory, "/", host_file_name))) return false;
   const std::optional<uint32_t> owner = platform::owner_at(directory);
   return !platform::may_be_a_strangers(directory) || owner == 0U || owner == platform::owner_at(main) ||
          owner == platform::owner_at(main.with_name("."));
 }
 
-bool has_hosts_mark(const Path& main, const File* file) {
-  return std::ranges::any_of(outer_places(main, of_any_host),
-                             [&](const Path& place) { return read_id(place, main, file).has_value(); });
+bool has_marks(const Path& main, const char* kind) {
+  return std::ranges::any_of(outer_places(main, kind),
+                             [&](const Path& place) { return read_id(place, main, nullptr).has_value(); });
 }
 
 std::string way_out(const Path& main) {
@@ -130,20 +127,11 @@ Path relay_directory_of(const Path& main) {
   return main.with_name(concat(".", main.name(), "-relay"));
 }
 
-bool has_lost_relays_notes(const Path& main, const File& file) {
-  return !has_relays_note(main, host_file_name) && has_hosts_mark(main, &file);
-}
-
-// Whoever owns the directory, since a relay may be a third user's.
-bool may_have_standbys(const Path& main, const File& file) {
-  return has_relays_note(main, standbys_file_name) || has_lost_relays_notes(main, file);
-}
-
 void check_may_create(const Path& main) {
   if (platform::size_of(main).value_or(0) != 0) return;
   if (read_quorum_file(main, nullptr))
     fail_in_quorums_place(Errc::not_found, main, "has no database until its relay has copied that");
-  if (is_claimed_by_relay(main) || has_hosts_mark(main, nullptr)) {
+  if (is_claimed_by_relay(main) || has_marks(main, of_any_host)) {
     fail(Errc::not_found, main, "belongs to a cluster, and has no database until its relay has copied that. ",
          way_out(main));
   }
@@ -186,7 +174,7 @@ bool write_outer_marks(const File& main, uint64_t database_id, bool by_quorum) {
 
 // The epoch marks go last, so that they still prove the others stale after a crash.
 void remove_outer_marks(const Path& main, const File* file) {
-  for (const char* kind : {of_quorum, of_any_host, of_epoch}) remove_marks(main, file, kind);
+  for (const char* kind : {of_quorum, of_any_host, of_version, of_epoch}) remove_marks(main, file, kind);
 }
 
 void write_epoch_marks(const File& main, uint64_t tag) {
@@ -207,6 +195,26 @@ std::optional<uint64_t> read_epoch_mark(const File& main) {
 
 void remove_epoch_marks(const Path& main, const File* file) {
   remove_marks(main, file, of_epoch);
+}
+
+void remove_marks_of_no_epoch(const Path& main) {
+  if (platform::size_of(quorum_file_path(main))) return;
+  const std::vector<Path> marks = outer_places(main), epochs = outer_places(main, of_epoch);
+  for (size_t place = 0; place < marks.size(); ++place) {
+    if (read_id(marks[place], main, nullptr) && !read_id(epochs[place], main, nullptr))
+      remove_durably(marks[place]);
+  }
+}
+
+void write_version_marks(const File& main, uint64_t version) {
+  write_marks(main, of_version, version);
+}
+
+std::optional<uint64_t> read_version_marks(const File& main) {
+  uint64_t highest = unreadable_id;
+  for (const Path& place : outer_places(main.path(), of_version))
+    highest = std::max(highest, read_id(place, main.path(), &main).value_or(unreadable_id));
+  return highest == unreadable_id ? std::nullopt : std::optional(highest);
 }
 
 void remove_quorum_file(const File& main) {

@@ -14,14 +14,9 @@ namespace wharf {
 
 platform::Path quorum_file_path(const platform::Path& main);
 
-// The relay of any cluster keeps this file in its directory, even before it knows which database it is to copy.
+// The relay of any cluster keeps its host's record under this name in its directory, even before it knows which database it is to copy.
 inline constexpr const char* host_file_name = "host";
 platform::Path relay_directory_of(const platform::Path& main);
-// True if that note is missing, and an outer mark shows that it was there once.
-bool has_lost_relays_notes(const platform::Path& main, const platform::File& file);
-// A relay keeps this note while it remembers other lagging hosts, any of which may be promoted.
-inline constexpr const char* standbys_file_name = "has-standbys";
-bool may_have_standbys(const platform::Path& main, const platform::File& file);
 
 // Errc::not_found if that name has no database, and belongs to a cluster. An empty one would answer in the cluster's place.
 void check_may_create(const platform::Path& main);
@@ -49,6 +44,13 @@ void write_epoch_marks(const platform::File& main, uint64_t tag);
 // None unless each of the quorum's outer marks has the same beside it, since one place may have been put back.
 std::optional<uint64_t> read_epoch_mark(const platform::File& main);
 void remove_epoch_marks(const platform::Path& main, const platform::File* file);
+
+// For a name that has neither a database nor a quorum file. Outer marks with no epoch mark could never be shown to be stale.
+void remove_marks_of_no_epoch(const platform::Path& main);
+
+// The *version marks* of a lagging host hold HostRecord::list_version, and so show that its folder was put back.
+void write_version_marks(const platform::File& main, uint64_t version);  // wherever it can, like the others
+std::optional<uint64_t> read_version_marks(const platform::File& main);  // the highest
 
 // `what` completes "NAME is the place of a quorum's member, and".
 [[noreturn]] void fail_in_quorums_place(Errc code, const platform::Path& main, std::string_view what);

@@ -10,6 +10,7 @@
 #include "replica/rewriter.h"
 #include "replica/wire.h"
 #include "shared/confirmed.h"
+#include "tree/host_list_room.h"
 
 namespace wharf::replica {
 namespace {
@@ -76,6 +77,7 @@ struct Replica::Parts {
   Rewriter rewriter;
   Lookout lookout{region};
   bool must_sync = !is_spare;
+  LogPosition list_end{};  // of the last commit that may have stored a list of hosts
   platform::Nanos next_note = 0;
   std::vector<Arrival> arrivals;
   std::vector<ForeignEntry> entries;
@@ -269,7 +271,7 @@ void Replica::confirm(CommitNumber number) {
   announce_confirmed(parts.region);
 }
 
-Place Replica::begin_epoch(uint64_t epoch, Confirming confirming) {
+Place Replica::begin_epoch(uint64_t epoch, Confirming confirming, std::string_view host_list) {
   Parts& parts = *parts_;
   const bool alone = confirming == Confirming::alone;
   parts.require(!is_copying(), "cannot lead until its copy has ended");
@@ -287,13 +289,39 @@ Place Replica::begin_epoch(uint64_t epoch, Confirming confirming) {
     const uint32_t way = alone ? NodeSettings::confirms_alone : NodeSettings::by_quorum;
     node = {epoch, digest, {NodeSettings::is_node | way, node.settings.keep_kib}};
   };
-  parts.recorder.commit([&](Draft& /*draft*/) { opener.finish_build(parts.recorder.committer()); }, edit);
+  const auto build = [&](Draft& draft) {
+    if (!host_list.empty()) tree::write_host_list(draft, host_list);
+    opener.finish_build(parts.recorder.committer());
+  };
+  parts.list_end = parts.recorder.commit(build, edit);
   const Place first{epoch, parts.recorder.committer().number(), digest};
   parts.flush_later();
   if (!alone) return first;
   open_as_primary();
   parts.recorder.sync();
   return first;
+}
+
+// A list that was ordered, and whose sync failed, must not be passed over: the next would be built without its change.
+std::string Replica::host_list() {
+  if (parts_->list_end > parts_->region->flush.durable.point().position) parts_->recorder.sync();
+  const Pager::LanePtr lane = parts_->pager.lane();
+  lane->pin(Start::durable);
+  return tree::read_host_list(*lane);
+}
+
+void Replica::commit_host_list(std::string_view bytes) {
+  Parts& parts = *parts_;
+  parts.require(!has_quorum() && !is_copying(), "is no primary of lagging standbys");
+  EpochOpener opener;
+  const auto build = [&](Draft& draft) {
+    tree::write_host_list(draft, bytes);
+    opener.finish_build(parts.recorder.committer());
+  };
+  const uint64_t digest = platform::random_u64();
+  parts.list_end = parts.recorder.commit(build, [&](NodeStep& step) { step.trailer.node.digest = digest; });
+  parts.flush_later();
+  parts.recorder.sync();
 }
 
 void Replica::allow_writes(bool allowed) {

@@ -100,8 +100,12 @@ class Replica {
   bool is_copying() const;
 
   // Orders an epoch's first commit, and leaves writes forbidden. With Confirming::alone it is a promotion instead: it
-  // confirms the whole log, allows writes and waits for a sync.
-  Place begin_epoch(uint64_t epoch, Confirming confirming);
+  // confirms the whole log, allows writes and waits for a sync. Any list of hosts is stored by that same commit.
+  Place begin_epoch(uint64_t epoch, Confirming confirming, std::string_view host_list = {});
+  // The bytes of tree/host_list_room.h, as of the confirmed commit. The second call waits for a sync. It is for a primary of
+  // lagging standbys, even one whose writes have just been forbidden.
+  std::string host_list();
+  void commit_host_list(std::string_view bytes);
   // Once this has returned from forbidding them, no worker orders a commit, wherever it was paused. Writers wait through
   // a short ban. A primary that confirmed alone stops doing so for good, and the call waits for a sync.
   void allow_writes(bool allowed);

@@ -1,6 +1,7 @@
 // An archive that a cluster's hosts keep.
 #include "api/state.h"
 #include "fixture.h"
+#include "net/sockets.h"
 
 namespace wharf::archive::test {
 namespace {
@@ -63,9 +64,11 @@ TEST_F(ClusterArchive, HasTheGapThatANewStandbyLeftFilledByAHostThatKeptThoseCom
 TEST_F(ClusterArchive, TakesTheLatestCommitFromThePrimaryThatAnOldOneGaveWayTo) {
   write(5);
   a_.expect_command({"init", "--lagging", "--key-out", key_}, 0, "is a primary now");
+  // As they call themselves, or the primary would make a commit of its own to list them by these.
+  const std::string join = "127.0.0.1:" + cluster::Address(a_.address()).port +
+                           ",127.0.0.1:" + cluster::Address(b_.address()).port;
   for (Site* host : {&a_, &b_}) {
-    host->relay_options = {
-        "--join", a_.address() + "," + b_.address(), "--archive", place_, "--archive-every", "20ms"};
+    host->relay_options = {"--join", join, "--archive", place_, "--archive-every", "20ms"};
     host->start();
   }
   workload_.await_newest(b_);
@@ -75,8 +78,9 @@ TEST_F(ClusterArchive, TakesTheLatestCommitFromThePrimaryThatAnOldOneGaveWayTo) 
   const State given_up = write();
   Database program = a_.open();  // so that host has no cause to doubt its place
   database_.reset();
-  b_.expect_command({"promote", "--accept-loss"}, 0, "is the primary now");
   path_ = b_.path();
+  (void)database();  // so that the promotion's session lasts
+  b_.expect_command({"promote", "--accept-loss"}, 0, "is the primary now");
   const State newest = write();
   take_base();
   expect_command({"archive", "base", a_.path(), place_}, 0);
@@ -109,6 +113,7 @@ TEST_F(ClusterArchive, ThatIsAnotherDatabasesStopsNoRelay) {
   a_.start();
   a_.await_log("is the archive of another database");
   b_.start();
+  b_.await_log("copied the database");  // since to list it is a commit too
   const State state = write(5);
   workload_.await_newest(b_);
   await_status("is the archive of another database", 1);

@@ -108,7 +108,6 @@ TEST_F(Archive, InAFolderFollowsNoUsersLinkToRootsFiles) {
 
 TEST_F(Archive, GetsTheLastCommitsOfAHostThatLeftItsCluster) {
   write();
-  database_.reset();
   expect_command({"cluster", "init", path_, "--lagging", "--key-out", directory_.file("key")}, 0);
   take_base();
   const State lacked = write();

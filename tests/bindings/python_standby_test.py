@@ -106,8 +106,6 @@ class StandbyTest(DatabaseTest):
         with wharf.open(path) as db:
             db.table("ships")
         set_role(path, "primary")
-        (self.folder / ".held-relay").mkdir()
-        (self.folder / ".held-relay" / "has-standbys").touch()
         with unittest.mock.patch.dict(os.environ, WHARF_LOCAL_READS="1"):
             self.assertEqual(code_of_drop_ins_open(path), 0)
 

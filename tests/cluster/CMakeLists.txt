@@ -22,9 +22,11 @@ target_compile_definitions(wharf_fleet PUBLIC WHARF_COMMAND="$<TARGET_FILE:wharf
 
 file(GLOB sources CONFIGURE_DEPENDS *_test.cpp)
 add_executable(cluster-tests ${sources} fuzz_target.cpp processes.cpp ${PROJECT_SOURCE_DIR}/cluster/host/home.cpp
+                             ${PROJECT_SOURCE_DIR}/cluster/host/old_notes.cpp
                              ${PROJECT_SOURCE_DIR}/tools/fuzz/mutator.cpp)
 target_include_directories(cluster-tests PRIVATE ${PROJECT_SOURCE_DIR}/tools ${PROJECT_SOURCE_DIR}/src)
 target_link_libraries(cluster-tests PRIVATE wharf_fleet wharf_cluster_world wharf_cluster_engine)
+target_compile_definitions(cluster-tests PRIVATE FIXTURES_FOLDER="${PROJECT_BINARY_DIR}/tests/fixtures")
 add_dependencies(cluster-tests wharf-command wharf-relay)
 if(WHARF_SANITIZE)
   target_sources(cluster-tests PRIVATE ../support/sanitizer_fork.cpp)

@@ -5,6 +5,7 @@
 #include "host/real_engine.h"
 #include "refusals.h"
 #include "support/failing_writes.h"
+#include "support/roll_call.h"
 #include "tree/epochs.h"
 #include "txn/large/chunks.h"
 #include "wharf/operations.h"
@@ -19,11 +20,12 @@ class Side {
  public:
   std::string path() const { return folder_.file("db"); }
   std::string spool() const { return home_.file("spool"); }
-  Database open() const { return Database::open(path(), options()); }
+  Database open() const { return past_roll_call(Database::open(path(), options())); }
   RealEngine* operator->() { return &engine_.value(); }
 
   void start() {
     engine_.emplace(path(), home_.path(), EngineOptions{.sets_log_keep = true, .handle = options()});
+    if (engine_->confirms_alone()) engine_->open_as_primary();
     engine_->start_ringing([] {}, [this](const std::string& line) { log = line; });
   }
   void stop() { engine_.reset(); }
@@ -60,7 +62,7 @@ class Copies : public testing::Test {
   Copies() {
     fill("rows", "first");
     primary_.start();
-    primary_->found();
+    primary_->found(epoch_by_clock(), {});
     standby_.start();
   }
 

@@ -29,8 +29,9 @@ class Founding : public testing::Test {
   // With every relay stopped, so that only b knows.
   void replace_a_by_b() {
     stop_all();
+    Database program = b_.open();
     b_.expect_command({"promote", "--accept-loss"}, 0, "");
-    b_.open().table("second");
+    program.table("second");
   }
   static bool commits(const Site& host) {
     return run({WHARF_COMMAND, "put", host.path(), "first", "k", "v", "--timeout", "0.5"}).status == 0;
@@ -61,14 +62,14 @@ TEST_F(Founding, APrimaryOustsOneFromTwoPromotionsAgo) {
   replace_a_by_b();
   b_.expect_command({"demote"}, 0, "");
   b_.expect_command({"promote", "--accept-loss"}, 0, "");
-  for (Site* host : {&a_, &b_}) start(*host);
+  for (Site* host : {&a_, &b_, &c_}) start(*host);
   a_.await_status(0, "primary   b");
 }
 
 TEST_F(Founding, AReplacedPrimaryThatStartsFirstWaitsForTheOthers) {
   replace_a_by_b();
   for (Site* host : {&a_, &c_}) start_with_etcd(*host);
-  a_.await_status(1, b_.address() + " does not answer");
+  a_.await_status(1, "it waits for b");
   EXPECT_FALSE(commits(a_));
   start_with_etcd(b_);
   expect_both_tables(a_, 0, "a, b, c");
@@ -77,7 +78,7 @@ TEST_F(Founding, AReplacedPrimaryThatStartsFirstWaitsForTheOthers) {
 TEST_F(Founding, AReplacedPrimaryAnswersNothingWhileItWaitsNorOnceItGivesUpEtcd) {
   replace_a_by_b();
   start_with_etcd(a_);
-  a_.await_status(1, "does not answer");
+  a_.await_status(1, "it waits for");
   Database program = Database::open(a_.path(), {.timeout = std::chrono::milliseconds(500)});
   EXPECT_THROW((void)program.snapshot(), Error);
   a_.stop();
@@ -95,7 +96,7 @@ TEST_F(Founding, AProgramRunsOnWhileItsPrimaryHoldsTheWriters) {
   await("the program to run", [&] { return file_text(log) == "runs\n"; });
   stop_all();
   start_with_etcd(a_);
-  a_.await_status(1, "does not answer");
+  a_.await_status(1, "it waits for");
   std::this_thread::sleep_for(std::chrono::milliseconds(1300));  // a ban ends it after a second
   EXPECT_EQ(file_text(log), "runs\n");
   b_.expect_command({"promote", "--accept-loss"}, 0, "");
@@ -116,7 +117,7 @@ TEST_F(Founding, ALaterPrimaryTakesOverAQuorumThatHasConfirmedNothing) {
 
 TEST_F(Founding, ALaterPrimaryTakesItOverThoughOnlyItsPeerWasGivenEtcd) {
   replace_a_by_b();
-  std::filesystem::remove_all(a_.home());  // so that it knows of nobody to ask
+  for (const char* lost : {"b", "c"}) a_.expect_command({"remove", lost}, 0, "");  // so that it asks nobody
   a_.relay_options = {"--etcd", etcd_.options().endpoints.front()};
   a_.start();
   a_.await_status(1, "this host is the only voter");
@@ -129,7 +130,7 @@ TEST_F(Founding, ALaterPrimaryTakesItOverThoughOnlyItsPeerWasGivenEtcd) {
 TEST_F(Founding, ALaterPrimaryLeavesAQuorumAloneThatHasShrunkToOneVoter) {
   stop_all();
   for (Site* host : {&a_, &b_}) start_with_etcd(*host);
-  a_.await_status(1, "does not answer");
+  a_.await_status(1, "it waits for");
   a_.expect_command({"promote", "--accept-loss"}, 0, "once a second host");
   a_.await_status(1, "voters    a, b");
   c_.expect_command({"promote", "--accept-loss"}, 0, "");
@@ -228,7 +229,7 @@ TEST_F(Founding, APromotionSparesThePrimaryTheWaitForALostHost) {
   program.table("second");
   program.close();
   for (Site* host : {&a_, &b_}) start_with_etcd(*host);
-  a_.await_status(1, c_.address() + " does not answer");
+  a_.await_status(1, "it waits for c");
   a_.expect_command({"promote", "--accept-loss"}, 0, "once a second host");
   expect_both_tables(b_, 1, "a, b");
 }
@@ -236,7 +237,7 @@ TEST_F(Founding, APromotionSparesThePrimaryTheWaitForALostHost) {
 TEST_F(Founding, APrimaryThatIsDemotedWhileItWaitsStaysAStandby) {
   stop_all();
   start_with_etcd(a_);
-  a_.await_status(1, "does not answer");
+  a_.await_status(1, "it waits for");
   a_.expect_command({"demote"}, 0, "is a standby now");
   a_.stop();
   start(a_);

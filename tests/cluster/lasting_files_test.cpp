@@ -5,6 +5,7 @@
 #include <sys/syscall.h>
 
 #include <csignal>
+#include <fstream>
 
 #include "etcd_server.h"
 #include "host/home.h"
@@ -69,8 +70,9 @@ TEST_F(LastingFiles, AKeyFileThatCannotBeWrittenDoesNotKeepItsName) {
 TEST_F(LastingFiles, ARelaysFolderIsSyncedWithItsNameAndAfterARemoval) {
   Home home(folder_ + "/yard.db");
   EXPECT_THAT(synced_by([&] { EXPECT_TRUE(home.try_lock()); }), ElementsAre(folder_));
-  home.replace("etcd", "text");
-  EXPECT_THAT(synced_by([&] { home.remove("etcd"); }), ElementsAre(home.directory()));
+  home.claim_name("a", "a:1");
+  std::ofstream(home.directory() / "standby-b") << "b:1";
+  EXPECT_THAT(synced_by([&] { home.claim_name("a", "a:1"); }), ElementsAre(home.directory()));
 }
 
 // A copy of a mounted disk's image is what a power cut would leave. The journal is written only when a sync asks for it.
@@ -116,12 +118,13 @@ TEST_F(PowerCut, BringsBackNoFileThatARelayRemoved) {
   const auto work = [] {
     Home home("disk/db");
     std::ignore = home.try_lock();
-    for (const char* name : {"kept", "removed"}) home.replace(name, "text");
-    home.remove("removed");
+    std::ofstream(home.directory() / "standby-b") << "b:1";
+    std::ignore = runs("sync -f disk");
+    home.claim_name("a", "a:1");
   };
   expect_to_outlast_cut(work, [] {
-    const std::string folder = Home("left/db").directory();
-    return fs::exists(folder + "/kept") && !fs::exists(folder + "/removed");
+    const Home home("left/db");
+    return home.record().get().old_hosts.contains("b") && !fs::exists(home.directory() / "standby-b");
   });
 }
 

@@ -246,8 +246,21 @@ TEST_F(OneHistory, OldMarksGiveWayOnlyToFilesFromAfterTheirQuorum) {
   take_image();
   form_quorum_and_leave();
   put_back_image();
+  a_.expect_command({"remove", "c"}, 0, "forgotten");  // whose empty disk would keep it shut
+  a_.expect_command({"remove", b_.address()}, 0, "forgotten");
   copy_to_c();
   EXPECT_TRUE(glance_at(c_.path()).by_quorum);
+}
+
+TEST_F(OneHistory, MarksWithNoEpochGiveWayToAFirstCopyFromALaggingPrimary) {
+  a_.expect_command({"init", "--lagging", "--key-out", key_}, 0, "");
+  create_small(c_.path()).table("rows");
+  write_outer_marks(platform::File::open(c_.path(), platform::Access::read).value(),
+                    std::stoull(glance_at(a_.path()).database, nullptr, 16), true);
+  c_.remove_database();
+  for (Site* host : {&a_, &c_}) host->start();
+  c_.await_status(0, "following");
+  EXPECT_FALSE(glance_at(c_.path()).by_quorum);
 }
 
 TEST_F(OneHistory, TheLastMemberCannotLeaveWithAnOldDisk) {
@@ -271,10 +284,10 @@ TEST_F(OneHistory, ARelayThatStartsWaitsForACommandThatHasTakenItsPlace) {
   {
     Home command(a_.path());
     wharf::test::Process holder([&] {
-      if (command.try_lock()) command.replace("locked", "");
+      if (command.try_lock()) std::ofstream(directory_.file("locked")).close();
       pause();
     });
-    await("the lock", [&] { return command.read("locked").has_value(); });
+    await("the lock", [&] { return fs::exists(directory_.file("locked")); });
     a_.start();
     a_.await_log("waits for a command");
   }
@@ -344,7 +357,7 @@ TEST_F(OneHistory, OtherUsersCanNeitherSeeEtcdsPasswordNorLockTheRelaysFolder) {
   a_.await_status(1, "etcd at");
   EXPECT_THAT(a_.command({"status"}).output, Not(HasSubstr("secret")));
   EXPECT_EQ(a_.times_logged("secret"), 0U);
-  for (const std::string& path : {a_.home(), a_.home() + "/etcd"})
+  for (const std::string& path : {a_.home(), a_.home() + "/host"})
     EXPECT_EQ(fs::status(path).permissions() & (fs::perms::group_read | fs::perms::others_read),
               fs::perms::none);
 }

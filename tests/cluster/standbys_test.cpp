@@ -6,7 +6,10 @@
 #include <thread>
 
 #include "base/scope_exit.h"
+#include "files/quorum_file.h"
 #include "fleet.h"
+#include "host/glance.h"
+#include "protocol/host_list.h"
 #include "refusals.h"
 #include "replica/copy_receiver.h"
 #include "replica/copy_sender.h"
@@ -145,8 +148,8 @@ TEST_F(Standbys, CatchUpFromTheKeptLogAfterManyResetsAndARestartOfEverything) {
   pass_resets(primary_, 10);
   a_.stop();
   primary_.close();
-  a_.expect_command({"promote", "--accept-loss"}, 0, "is the primary already");
   primary_ = create_small(a_.path());
+  a_.expect_command({"promote", "--accept-loss"}, 0, "is the primary already");
   pass_resets(primary_, 10);
   start_and_await({&b_});
   EXPECT_EQ(b_.times_logged(copied), 1U);
@@ -264,6 +267,63 @@ TEST_F(Standbys, TheOperatorMovesThePrimaryWithNoLoss) {
   b_.expect_command({"status"}, 2, "in no cluster");
 }
 
+TEST_F(Standbys, OnlyTheNamedSuccessorIsPromotedWithoutAcceptingLossAndOnlyOnce) {
+  start_and_await({&b_, &c_});
+  a_.await_status(0, "c at");
+  a_.expect_command({"demote", "--to", "d"}, 2, "is no standby that follows");
+  workload_.write(primary_, 20);
+  a_.expect_command({"demote", "--to", "b"}, 0, "'b' has them all");
+  for (Site* other : {&a_, &c_}) other->expect_command({"promote"}, 2, "--accept-loss");
+  b_.expect_command({"promote"}, 0, "is the primary now");
+  Database heir = b_.open();
+  Snapshot inherited = heir.snapshot();
+  EXPECT_EQ(workload_.state_of(inherited), workload_.newest());
+  b_.await_status(0, "c at");
+  b_.expect_command({"demote"}, 0, "");
+  b_.expect_command({"promote"}, 2, "--accept-loss");
+}
+
+TEST_F(Standbys, ASuccessorThatLacksTheLastCommitMustAcceptLoss) {
+  a_.relay_options.insert(a_.relay_options.end(), {"--failover-after", "60"});
+  start_and_await({&b_});
+  a_.await_status(0, "b at");
+  b_.signal(SIGSTOP);
+  workload_.write(primary_);
+  EXPECT_NE(a_.command({"demote", "--to", "b"}).status, 0);
+  b_.kill();
+  b_.expect_command({"promote"}, 2, "--accept-loss");
+}
+
+// Otherwise b, if it were promoted too, would never ask c.
+TEST_F(Standbys, OneThatJoinedWhileAnotherWasAwayIsPromotedOnlyOnceThatKnowsOrIsRemoved) {
+  start_and_await({&b_});
+  b_.kill();
+  c_.start();
+  c_.await_status(1, "'c' cannot be promoted until these have caught up or are removed: b");
+  a_.kill();
+  c_.stop();
+  c_.expect_command({"promote", "--accept-loss"}, 2, "may not know of this host");
+  c_.expect_command({"remove", "b"}, 0, "forgotten");
+  c_.expect_command({"promote", "--accept-loss"}, 0, "is the primary now");
+}
+
+TEST_F(Standbys, OneThatIsNotListedUnderItsNameIsNotPromoted) {
+  start_and_await({&b_});
+  for (Site* host : {&a_, &b_}) host->kill();
+  b_.relay_options.insert(b_.relay_options.end(), {"--name", "other"});
+  b_.start();
+  b_.await_log("listens on", 2);
+  b_.expect_command({"promote", "--accept-loss"}, 2, "is not among the database's hosts");
+}
+
+TEST_F(Standbys, ANewPrimaryStartsShutButNeedsNoStandbyToOpen) {
+  primary_.close();
+  Database hasty = Database::open(a_.path(), {.timeout = std::chrono::milliseconds(200)});
+  EXPECT_EQ(error_of([&] { hasty.table("stray"); }), Errc::busy);
+  a_.start();
+  EXPECT_EQ(error_of_a_write(a_), std::nullopt);
+}
+
 TEST_F(Standbys, ADamagedPageIsReportedAndThenMendedFromThePrimary) {
   const std::string marker = "<the bytes that go bad>";
   primary_.update([&](Transaction& writes) { writes.put(writes.create_table("cold"), "key", marker); });
@@ -293,8 +353,8 @@ TEST_F(Standbys, AHistoryThatHasPartedIsRefusedAndKept) {
   a_.kill();
   Workload lost(2);
   lost.write(primary_, 3);
-  b_.expect_command({"promote", "--accept-loss"}, 0, "is the primary now");
   Database heir = b_.open();
+  b_.expect_command({"promote", "--accept-loss"}, 0, "is the primary now");
   b_.start();
   // At first the old primary is ahead, then within the kept log, and then behind it.
   for (const int resets : {0, 1, 30}) {
@@ -318,10 +378,30 @@ class ReturningPrimary : public Standbys {
  protected:
   ReturningPrimary() {
     start_and_await({&b_, &c_});
-    a_.await_status(0, "c at");
-    b_.await_status(0, "following");
+    await("each to be listed under its address in --join", [&] {
+      return std::ranges::all_of(std::array{&a_, &b_, &c_}, [&](const Site* host) {
+        const auto list = decode_host_list(host_list_at(host->path()), glance_at(host->path()).epoch);
+        const auto is_settled = [](const ListedHost& each) {
+          return each.state != ListedHost::State::joining && each.address.starts_with("localhost");
+        };
+        return list && list->hosts.size() == 3 && std::ranges::all_of(list->hosts, is_settled);
+      });
+    });
+    for (Site* host : {&b_, &c_}) host->await_status(0, "following");
     for (Site* host : {&a_, &b_, &c_}) host->kill();
     primary_.close();
+  }
+
+  static fs::path folder_of(const Site& host) { return fs::path(host.path()).parent_path(); }
+  // But for its log.
+  static void empty(const Site& host) {
+    host.remove_database();
+    fs::remove_all(host.home());
+  }
+  static void copy_files(const fs::path& from, const fs::path& to) {
+    fs::create_directories(to / ".yard.db-relay");
+    for (const char* name : {"yard.db", "yard.db-commits", "yard.db-note", ".yard.db-relay/host"})
+      fs::copy_file(from / name, to / name);
   }
 
   void expect_held() { expect_held(a_); }
@@ -342,7 +422,7 @@ TEST_F(ReturningPrimary, ConfirmsNothingIfAStandbyWasPromotedAndThenFollowsThat)
   expect_held();
   a_.start();
   c_.start();
-  a_.await_status(1, "until these follow it: b.");
+  a_.await_status(1, "it waits for b.");
   expect_held();
   EXPECT_EQ(
       error_of([&] { (void)Database::open(c_.path(), {.timeout = std::chrono::seconds(1)}).snapshot(); }),
@@ -354,7 +434,7 @@ TEST_F(ReturningPrimary, ConfirmsNothingIfAStandbyWasPromotedAndThenFollowsThat)
   for (Site* host : {&a_, &c_}) workload_.await_newest(*host);
 }
 
-TEST_F(ReturningPrimary, GoesOnOnceEveryStandbyFollowsAndThenNeedsNone) {
+TEST_F(ReturningPrimary, GoesOnOnceEveryStandbyAnswersAndThenNeedsNone) {
   primary_ = a_.open();
   for (Site* host : {&a_, &b_, &c_}) host->start();
   workload_.write(primary_, 3);
@@ -364,128 +444,152 @@ TEST_F(ReturningPrimary, GoesOnOnceEveryStandbyFollowsAndThenNeedsNone) {
 
 TEST_F(ReturningPrimary, GoesOnOnceItIsPromoted) {
   a_.start();
-  a_.await_status(1, "until these follow it: b, c.");
+  a_.await_status(1, "it waits for ");
   a_.expect_command({"promote", "--accept-loss"}, 0, "is the primary already");
   EXPECT_EQ(error_of_a_write(a_), std::nullopt);
 }
 
-TEST_F(ReturningPrimary, APromotionWithNoRelaySparesOnlyTheNextRelayItsWait) {
+TEST_F(ReturningPrimary, IsHeldAfterAPromotionWithNoRelay) {
   a_.expect_command({"promote", "--accept-loss"}, 0, "is the primary already");
+  b_.expect_command({"promote", "--accept-loss"}, 0, "is the primary now");
+  expect_held();
+  for (Site* host : {&a_, &c_}) host->start();
+  a_.await_status(1, "it waits for b.");
+  expect_held();
+}
+
+TEST_F(ReturningPrimary, WaitsForAHostThatNeverFollowedIt) {
+  b_.expect_command({"promote", "--accept-loss"}, 0, "is the primary now");
+  b_.expect_command({"remove", "a"}, 0, "forgotten");
+  c_.expect_command({"promote", "--accept-loss"}, 0, "is the primary now");
+  b_.relay_options.clear();
+  b_.start();
+  b_.await_status(1, "it waits for c.");
+  expect_held(b_);
+  c_.start();
+  b_.await_status(1, "role      standby");
+}
+
+TEST_F(ReturningPrimary, IsHeldWhereverItsFilesAreMovedAndKnowsWhomToAsk) {
+  b_.expect_command({"promote", "--accept-loss"}, 0, "is the primary now");
+  Site moved("a", key_);
+  copy_files(folder_of(a_), folder_of(moved));
+  fs::remove_all(moved.home());
+  expect_held(moved);
+  moved.start();
+  c_.start();
+  moved.await_status(1, "it waits for b.");
+  expect_held(moved);
+  b_.start();
+  moved.await_status(1, "role      standby");
+}
+
+TEST_F(ReturningPrimary, ListsAStandbyThoughItCanWriteNoRecord) {
+  primary_ = a_.open();
+  a_.expect_command({"promote", "--accept-loss"}, 0, "is the primary already");
+  fs::create_directories(fs::path(a_.home()) / "host-new" / "in the way");
+  Site d("d", key_);
+  d.relay_options = {"--join", a_.address()};
   a_.start();
-  a_.await_log("listens on", 2);
-  EXPECT_EQ(a_.open().role().role, wharf::Role::primary);
+  d.start();
+  d.await_log(copied);
+  a_.await_status(1, "cannot create");
+  for (Site* host : {&a_, &d}) host->kill();
+  primary_.close();
+  for (Site* host : {&a_, &b_, &c_}) host->start();
+  a_.await_status(1, "it waits for d.");
+  expect_held();
+}
+
+TEST_F(ReturningPrimary, NoStandbyIsPromotedThatCannotRecordIt) {
+  fs::create_directories(fs::path(b_.home()) / "host-new" / "in the way");
+  b_.expect_command({"promote", "--accept-loss"}, 2, "cannot create");
+  EXPECT_FALSE(glance_at(b_.path()).confirms_alone);
+}
+
+TEST_F(ReturningPrimary, DoesNotCountAStandbyThatWasEmptiedAndGivesItNoCopy) {
+  b_.expect_command({"promote", "--accept-loss"}, 0, "is the primary now");
+  empty(b_);
+  for (Site* host : {&a_, &b_, &c_}) host->start();
+  a_.await_status(1, "it waits for b (which has an empty disk");
+  expect_held();
+  EXPECT_FALSE(has_database_at(b_.path()));
+  a_.expect_command({"remove", "b"}, 0, "forgotten");
+  workload_.await_newest(b_);
+}
+
+TEST_F(ReturningPrimary, DoesNotCountAStandbyWhoseFolderWasPutBackToBeforeItsPromotion) {
+  copy_files(folder_of(b_), directory_.file("image"));
+  b_.expect_command({"promote", "--accept-loss"}, 0, "is the primary now");
+  empty(b_);
+  copy_files(directory_.file("image"), folder_of(b_));
+  b_.expect_command({"promote", "--accept-loss"}, 2, "may not list every host");
+  for (Site* host : {&a_, &b_, &c_}) host->start();
+  a_.await_status(1, "it waits for b (which has an empty disk, or one that may have been put back)");
+  expect_held();
+}
+
+TEST_F(ReturningPrimary, StaysShutIfItsOwnFolderWasPutBack) {
+  copy_files(folder_of(a_), directory_.file("image"));
+  a_.expect_command({"promote", "--accept-loss"}, 0, "is the primary already");
+  empty(a_);
+  copy_files(directory_.file("image"), folder_of(a_));
+  for (Site* host : {&a_, &b_, &c_}) host->start();
+  a_.await_status(1, "its files are older than some that it has had");
+  expect_held();
+  a_.expect_command({"promote", "--accept-loss"}, 0, "is the primary already");
+  a_.await_status(0, "c at");
+}
+
+TEST_F(ReturningPrimary, AsksAgainAStandbyThatAnsweredWhileAnotherWasAwaited) {
+  for (Site* host : {&a_, &b_}) host->start();
+  a_.await_status(1, "it waits for c.");
+  b_.kill();
+  b_.expect_command({"promote", "--accept-loss"}, 0, "is the primary now");
+  c_.start();
+  a_.await_status(1, "it waits for b.");
+  expect_held();
+}
+
+TEST_F(ReturningPrimary, WaitsForAnUnlistedAddressThatItMayJoinUntilThatIsRemoved) {
+  const Port retired;
+  a_.relay_options.insert(a_.relay_options.end(), {"--join", retired.address()});
+  for (Site* host : {&a_, &b_, &c_}) host->start();
+  a_.await_status(1, "it waits for " + retired.address() + ".");
+  expect_held();
+  a_.expect_command({"remove", retired.address()}, 0, "forgotten");
+  a_.await_status(0, "c at");
   a_.stop();
-  expect_held();
-}
-
-TEST_F(ReturningPrimary, WaitsForStandbysThatAnEarlierReleaseNoted) {
-  ASSERT_TRUE(fs::remove(fs::path(a_.home()) / "has-standbys"));
+  fs::remove_all(a_.home());
   a_.start();
-  a_.await_log("listens on", 2);
-  expect_held();
+  EXPECT_EQ(error_of_a_write(a_), std::nullopt);
 }
 
-TEST_F(ReturningPrimary, HoldsOtherUsersInAStickyFolderUntilItsStandbysAreRemoved) {
-  constexpr uid_t other = 61001;
-  if (chown(fs::path(a_.home()).c_str(), other, -1) != 0) GTEST_SKIP() << "this needs root";
-  fs::permissions(fs::path(a_.path()).parent_path(), fs::perms::sticky_bit, fs::perm_options::add);
-  expect_held();
-  for (const char* note : {"standby-b", "standby-c", "has-standbys"})
-    ASSERT_TRUE(fs::remove(fs::path(a_.home()) / note));
-  EXPECT_EQ(a_.open().role().role, wharf::Role::primary);
-}
-
-TEST_F(ReturningPrimary, IsNotHeldIfAnEarlierReleaseNotedNoStandby) {
-  for (const char* note : {"standby-b", "standby-c", "has-standbys"})
-    ASSERT_TRUE(fs::remove(fs::path(a_.home()) / note));
-  EXPECT_EQ(a_.open().role().role, wharf::Role::primary);
-  a_.start();
-  a_.await_log("listens on", 2);
-  EXPECT_EQ(a_.open().role().role, wharf::Role::primary);
-  a_.stop();
-  EXPECT_EQ(a_.open().role().role, wharf::Role::primary);
-}
-
-TEST_F(ReturningPrimary, DoesNotWaitForAPrimaryBeforeTheLast) {
+TEST_F(ReturningPrimary, DoesNotWaitForAHostThatAnEarlierPrimaryRemoved) {
   b_.expect_command({"promote", "--accept-loss"}, 0, "is the primary now");
   b_.expect_command({"remove", "a"}, 0, "forgotten");
   for (Site* host : {&b_, &c_}) host->start();
-  c_.await_status(0, "following");
+  b_.await_status(0, "following, 0 commits behind");
+  Database heir = b_.open();
+  workload_.write(heir);
+  workload_.await_newest(c_);
   for (Site* host : {&b_, &c_}) host->kill();
   c_.expect_command({"promote", "--accept-loss"}, 0, "is the primary now");
   c_.start();
-  c_.await_log("listens on", 3);
-  c_.stop();
-  c_.start();
-  c_.await_status(1, "until these follow it: b.");
+  c_.await_status(1, "it waits for b.");
 }
 
-TEST_F(ReturningPrimary, AsksEveryHostThatItMayJoinIfItLostItsNotesInASession) {
-  primary_ = a_.open();
-  a_.expect_command({"promote", "--accept-loss"}, 0, "is the primary already");
-  fs::remove_all(a_.home());
-  for (Site* host : {&a_, &b_}) host->start();
-  a_.await_status(0, "b at");
-  EXPECT_EQ(a_.open().role().role, wharf::Role::primary);
-  a_.kill();
-  primary_.close();
-  a_.start();
-  a_.await_status(1, "until these follow it: " + c_.address() + ".");
-  expect_held();
-}
-
-TEST_F(ReturningPrimary, IsNotedLaterIfTheNotesCouldNotBeWrittenAtFirst) {
-  const std::array notes{fs::path(a_.home()) / "standby-b", fs::path(b_.home()) / "standby-a"};
-  const auto partial_of = [](const fs::path& note) {
-    return note.parent_path() / ("new-" + note.filename().string());
-  };
-  for (const fs::path& note : notes) {
-    ASSERT_TRUE(fs::remove(note));
-    fs::create_directories(partial_of(note) / "in the way");
-  }
-  for (Site* host : {&a_, &b_, &c_}) host->start();
-  for (Site* host : {&a_, &b_}) host->await_log("cannot create");
-  const auto expect_noted = [&](const fs::path& note) {
-    fs::remove_all(partial_of(note));
-    EXPECT_TRUE(wharf::test::eventually([&] { return fs::exists(note); })) << note;
-  };
-  expect_noted(notes[1]);
-  b_.kill();
-  a_.await_log("no link to 'b'");
-  expect_noted(notes[0]);
-}
-
-TEST_F(ReturningPrimary, WaitsForThePrimaryThatItReplaced) {
-  b_.expect_command({"promote", "--accept-loss"}, 0, "is the primary now");
-  b_.start();
-  b_.await_log("listens on", 2);
-  b_.stop();
-  a_.expect_command({"promote", "--accept-loss"}, 0, "is the primary already");
-  expect_held(b_);
-  b_.start();
-  b_.await_status(1, "until these follow it: a.");
-  b_.expect_command({"remove", "a"}, 0, "forgotten");
-  EXPECT_EQ(error_of_a_write(b_), std::nullopt);
-}
-
-TEST_F(ReturningPrimary, AsksEveryHostThatItMayJoinIfItHasLostItsNotes) {
-  fs::remove_all(a_.home());
-  expect_held();
-  a_.start();
-  b_.start();
-  a_.await_status(1, "until these follow it: " + c_.address() + ".");
-  a_.stop();
-  a_.start();
-  a_.await_status(1, "until these follow it: " + c_.address() + ".");
-  expect_held();
-  c_.start();
-  EXPECT_EQ(error_of_a_write(a_), std::nullopt);
-}
-
-TEST_F(ReturningPrimary, GoesOnOnceItsStandbysAreRemoved) {
+TEST_F(ReturningPrimary, GoesOnOnceItsStandbysAreRemovedAndItsRelayRuns) {
   a_.expect_command({"remove", "b"}, 0, "forgotten");
+  a_.start();
+  a_.await_status(1, "it waits for c.");
   expect_held();
+  a_.expect_command({"remove", "a"}, 2, "is this host");
   a_.expect_command({"remove", "c"}, 0, "forgotten");
+  EXPECT_EQ(error_of_a_write(a_), std::nullopt);
+  a_.stop();
+  EXPECT_FALSE(a_.open().wait_until_primary({}));
+  a_.start();
   EXPECT_EQ(error_of_a_write(a_), std::nullopt);
 }
 

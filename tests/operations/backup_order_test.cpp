@@ -7,6 +7,7 @@
 #include "replica/copy_sender.h"
 #include "replica/replica.h"
 #include "support/pager_of.h"
+#include "support/roll_call.h"
 #include "wharf/feed.h"
 
 namespace wharf::test {
@@ -18,7 +19,7 @@ class BackupOrder : public testing::Test {
   Database open(const std::string& name) const {
     Options options = tiny_options();
     options.local_reads = true;
-    return Database::open(file(name), options);
+    return past_roll_call(Database::open(file(name), options));
   }
   void set_day(const std::string& name, const std::string& day) { put_rows(open(name), "t", {{"day", day}}); }
   std::string day_in(const std::string& name) const { return contents_of(open(name).snapshot())["t"]["day"]; }

@@ -16,6 +16,7 @@
 #include "replica/tap.h"
 #include "support/failing_writes.h"
 #include "support/pager_of.h"
+#include "support/roll_call.h"
 #include "tree/page_use.h"
 #include "wharf/diagnostics.h"
 #include "wharf/feed.h"
@@ -46,7 +47,7 @@ Ticket put_deferred(Database& database, Bytes key, Bytes value) {
 // A handle with a relay's rights.
 struct Node {
   explicit Node(const std::string& path, const Options& options = node_options())
-      : db(Database::open(path, options)), relay(pager_of(db)) {}
+      : db(past_roll_call(Database::open(path, options))), relay(pager_of(db)) {}
 
   Ticket put_deferred(Bytes key, Bytes value) { return test::put_deferred(db, key, value); }
   void sync() {
@@ -211,6 +212,7 @@ TEST_F(Nodes, AStandbyCatchesUpFromALogThatOutlivedResetsClosesAndCrashes) {
   a_.reset();
   for (uint64_t round = 0; round < 12; ++round) {
     const auto work = [&](Database db) {
+      pass_roll_call(db);
       EXPECT_EQ(db.role().role, Role::primary);
       for (uint64_t step = 0; step < 2; ++step) {
         put_rows(db, "t", numbered_rows(150, 300, 2 * round + step));
@@ -1267,8 +1269,12 @@ TEST_F(Nodes, TheLastCloseAfterACompactionRemovesTheKeptLogThoughACrashCameBetwe
   put_rows(a().db, "secrets", {{"key", secret}});
   a().db.update([](Transaction& writes) { writes.drop_table(writes.create_table("secrets")); });
   a_.reset();
-  crash_after(a_path_, node_options(), [](Database& db) { compact(db, {.pace = full_speed}); });
   crash_after(a_path_, node_options(), [](Database& db) {
+    pass_roll_call(db);
+    compact(db, {.pace = full_speed});
+  });
+  crash_after(a_path_, node_options(), [](Database& db) {
+    pass_roll_call(db);
     put_rows(db, "t", numbered_rows(500, 100));
     db.checkpoint();
   });

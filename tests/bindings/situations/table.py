@@ -147,8 +147,10 @@ class Situations(unittest.TestCase):
     def test_an_old_disk_answers_and_confirms_nothing(self):
         self.become("replaced")
         shutil.copytree(self.disk, self.folder / "image")
+        holder = self.hold_open()  # or the primary would start shut
         self.become("back")
         self.write_and_close("newer")
+        holder.close()
         shutil.rmtree(self.disk)
         (self.folder / "image").rename(self.disk)
         self.expect_no_answers({way: self.client(SHORT) for way in self.ways("read", "transact", "write")})

@@ -112,7 +112,7 @@ void Hosts::found() {
   if (!has_quorum_) init.emplace_back("--lagging");
   if (!has_quorum_ && !run_command(init))
     throw std::runtime_error("cannot make the cluster: " + text_of(folder_ / "commands"));
-  if (!has_quorum_) return;
+  if (!has_quorum_) return start_missing_relays(1);  // which opens the primary
   start_etcd();
   init.insert(init.end(), {"--etcd", "http://" + addresses_[count]});
   await_command(init);
@@ -154,9 +154,9 @@ void Hosts::take_down(size_t host) {
   kill_relay(host);
 }
 
-void Hosts::start_missing_relays() {
+void Hosts::start_missing_relays(size_t among_first) {
   const auto reached_at = std::span(addresses_).subspan(delay_line_ ? first_delayed_port : 0);
-  for (size_t host = 0; host < count; ++host) {
+  for (size_t host = 0; host < among_first; ++host) {
     if (relays_[host]) continue;
     is_down_[host].set(false);
     relays_[host].emplace([&] {

@@ -26,7 +26,7 @@ class Hosts {
   void found();  // once the data is loaded. With a quorum, it returns once all three vote
   void take_down(
       size_t host);  // kills its relay, and keeps `await_primary` away from it until that is started again
-  void start_missing_relays();
+  void start_missing_relays(size_t among_first = count);
   void start_switch_to(size_t host);
   void kill_relay(size_t host);
   void signal_relay(size_t host, int signal);

@@ -2,7 +2,7 @@
 // loop, the network and etcd are the simulator's own.
 #pragma once
 
-#include "host/real_engine.h"
+#include "host/lagging_host.h"
 #include "protocol/node.h"
 #include "standbys/call.h"
 #include "standbys/ledger.h"
@@ -43,6 +43,8 @@ struct Host {
   HostLinks links{};
   cluster::Status status{};
   cluster::Point confirmed{};
+  cluster::Standing standing{};  // these two without a quorum
+  bool may_be_promoted = false;
   bool has_epoch_marks = false;  // for certain: no fault met the last relay that wrote them
   // Each relay's engine lives here, since an image's Node has its address. A kill abandons it.
   alignas(cluster::RealEngine) std::array<char, sizeof(cluster::RealEngine)> engine_room{};
@@ -83,6 +85,9 @@ struct Cluster {
   // Without a quorum, the operator's wishes.
   size_t primary = 0;
   std::optional<size_t> heir;
+  bool wants_failover = false;     // as soon as the primary starts shut, and a standby has all its commits
+  std::optional<size_t> replaced;  // its relay stays down until the promotion is over
+  uint64_t promoted_epoch = 0;     // the latest
 };
 
 // Each returns when the run is ending, or when it feels like closing its handle.

@@ -93,7 +93,8 @@ class ClusterDirector {
     options.create = true;
     Database::open(first.path, options).table("rows");
     cluster::RealEngine engine(first.path, first.folder + "relay", {.handle = patient_options()});
-    engine.found();
+    cluster::RecordFile record_file(first.folder + "relay");
+    cluster::LaggingHost(engine, record_file, {}, {}).found();
     cluster_.database_id = engine.database_id();
     if (!cluster_.by_quorum) return;
     cluster_.files_before_quorum = copy_files(world_, first.folder);
@@ -113,6 +114,7 @@ class ClusterDirector {
     for (Meddler meddler(cluster_); world_.actions_left > 0 && world_.now() < end; meddler.meddle())
       keep_going();
     world_.injector.stop();
+    cluster_.wants_failover = false;
     cluster_.network.calm();
     world_.trace("the faults stop");
   }
@@ -130,6 +132,7 @@ class ClusterDirector {
       if (!is_up(host.relay)) {
         host.listens = false;
         host.status = {};
+        host.may_be_promoted = false;
         kill_spare(world_, host);
         close_sockets(host.index, host.links);
       }
@@ -140,7 +143,8 @@ class ClusterDirector {
           host.spare = &start([this, &host] { serve_as_spare(cluster_, host); });
       }
       if (world_.now() < host.down_until) continue;
-      if (!is_up(host.relay)) host.relay = &start([this, &host] { serve_as_relay(cluster_, host); });
+      if (!is_up(host.relay) && cluster_.replaced != host.index)
+        host.relay = &start([this, &host] { serve_as_relay(cluster_, host); });
       // An image's readers hold the tickets up to its last.
       if (world_.files.find(host.path) == nullptr || (cluster_.has_light_work && !host.listens)) continue;
       for (Process*& worker : std::span(host.workers).first(std::min(world_.plan.processes, 3))) {
@@ -167,7 +171,7 @@ class ClusterDirector {
   }
 
   bool have_caught_up() {
-    return !cluster_.heir && std::ranges::all_of(cluster_.hosts, [&](const Host& host) {
+    return !cluster_.heir && !cluster_.replaced && std::ranges::all_of(cluster_.hosts, [&](const Host& host) {
       const cluster::Role role = host.status.role;
       return (role == cluster::Role::primary || role == cluster::Role::standby) &&
              host.confirmed == cluster_.confirmed;

@@ -1,5 +1,7 @@
 #include "standbys/loop.h"
 
+#include "protocol/fixed_node.h"
+
 namespace wharf::sim {
 
 using cluster::Name;
@@ -32,6 +34,8 @@ void Loop::turn(Participant& node) {
 void Loop::dial(Participant& node, const std::function<bool(const Host&)>& is_wanted) {
   if (world_.now() < dial_at_) return;
   dial_at_ = world_.now() + std::chrono::nanoseconds(cluster_.settings.heartbeat).count();
+  for (const std::string& address : host != nullptr ? host->addresses_to_ask(now()) : std::vector<Name>())
+    network_.send(port_of(address), {port_, 0, Network::Greeting{standing(node), now(), false}});
   for (const Host& peer : cluster_.hosts) {
     if (!peer.listens || peer.index == port_ || !is_wanted(peer)) continue;
     if (const auto link = network_.dial(port_, peer.index))
@@ -59,7 +63,11 @@ void Loop::receive(Participant& node, const Network::Arrival& arrival) {
     cluster::EtcdAnswer heard = *answer;
     heard.is_on_same_link = std::exchange(has_link_to_etcd_, heard.stored.has_value()) && heard.stored;
     dynamic_cast<cluster::Node&>(node).receive(heard, now());
+  } else if (const auto* greeting = std::get_if<Network::Greeting>(&arrival.what)) {
+    hear(node, arrival.from, *greeting);
   } else if (std::holds_alternative<Network::Opened>(arrival.what)) {
+    if (!admits(node, arrival.from))
+      return network_.send(arrival.from, {port_, arrival.link, Network::Closed()});
     link = arrival.link;
     node.connected(peer, now());
   } else if (arrival.link != link || arrival.link == dead_links[arrival.from]) {
@@ -71,6 +79,32 @@ void Loop::receive(Participant& node, const Network::Arrival& arrival) {
     link = 0;
     node.disconnected(peer);
   }
+}
+
+cluster::Standing Loop::standing(const Participant& node) const {
+  cluster::Standing own = host->standing();
+  own.leads = dynamic_cast<const cluster::FixedNode&>(node).leads();
+  return own;
+}
+
+// A question may have been long on its way, so it never counts as a fresh answer.
+void Loop::hear(const Participant& node, size_t from, const Network::Greeting& greeting) {
+  const Name& name = host_names[from];
+  if (greeting.is_reply) return host->hear({name, name, name, greeting.standing, false, greeting.asked_at});
+  if (greeting.standing.leads) host->hear({name, name, "", greeting.standing, false, cluster::Time::min()});
+  network_.send(from, {port_, 0, Network::Greeting{standing(node), greeting.asked_at, true}});
+}
+
+bool Loop::admits(const Participant& node, size_t from) try {
+  if (host == nullptr || !standing(node).leads) return true;
+  const Name& name = host_names[from];
+  host->hear({name, name, "", cluster_.hosts[from].standing, false, cluster::Time::min()});
+  if (!host->standing().is_open) return false;
+  host->admit(name);
+  return true;
+} catch (const cluster::Refused& refused) {
+  world_.trace(refused.what());
+  return false;
 }
 
 void Loop::send(const Name& name, decltype(Network::Arrival::what) what) {

@@ -18,7 +18,10 @@ class Loop {
   void turn(cluster::Participant& node);
   void dial(cluster::Participant& node, const std::function<bool(const Host&)>& is_wanted);
   void wait();
+  cluster::Standing standing(const cluster::Participant& node) const;
   bool awaits_etcd() const { return etcd_request_ != 0; }
+
+  cluster::RollCallHost* host = nullptr;  // without a quorum
 
   // For a machine that is restored with its memory. Nothing tells it that these links are dead.
   HostLinks dead_links{};
@@ -27,6 +30,8 @@ class Loop {
  private:
   void watch();
   void receive(cluster::Participant& node, const Network::Arrival& arrival);
+  void hear(const cluster::Participant& node, size_t from, const Network::Greeting& greeting);
+  bool admits(const cluster::Participant& node, size_t from);
   void send(const cluster::Name& name, decltype(Network::Arrival::what) what);
   void judge_note(const std::string& note);
 

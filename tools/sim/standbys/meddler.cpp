@@ -19,6 +19,7 @@ const std::vector<Meddler::Strike> Meddler::strikes{
     {"call_election", &Meddler::call_election, {0, 2, 2}},
     {"depose", &Meddler::depose, {0, 3, 6}},
     {"switch", &Meddler::switch_to, {1, 1, 1}},
+    {"fail_over", &Meddler::fail_over, {2, 0, 0}},
     {"change_duty", &Meddler::change_duty, {0, 1, 1}},
     {"put_back_disk", &Meddler::put_back_disk, {2, 2, 4}},
     {"trap", &Meddler::set_trap, {0, 0, 2}},
@@ -162,6 +163,13 @@ void Meddler::switch_to(Host& host) {
   const cluster::Record& now = network_.record();
   if (now.voters.contains(name) && now.members.at(name).duty == cluster::Duty::vote)
     network_.edit_record([&](cluster::Record& record) { record.switch_to(name); });
+}
+
+// The old primary returns at once, and often cannot reach the new one.
+void Meddler::fail_over(Host& /*host*/) {
+  cluster_.wants_failover = true;
+  cut_power(primary());
+  if (random_.one_in(2)) part(primary(), any_host(), soon(2 * outage_max));
 }
 
 // One host at most is left out of the voters.

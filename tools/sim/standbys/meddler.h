@@ -43,6 +43,7 @@ class Meddler {
   void call_election(Host& host);
   void depose(Host& host);
   void switch_to(Host& host);
+  void fail_over(Host& host);
   void change_duty(Host& host);
   void put_back_disk(Host& host);
   void restore(Host& host);

@@ -4,7 +4,7 @@
 #include <array>
 #include <variant>
 
-#include "protocol/context.h"
+#include "protocol/roll_call.h"
 #include "world.h"
 
 namespace wharf::sim {
@@ -26,10 +26,16 @@ class Network {
   using LinkId = uint64_t;
   struct Opened {};
   struct Closed {};
+  // A primary's question, which is on no link, or the reply to it.
+  struct Greeting {
+    cluster::Standing standing;
+    cluster::Time asked_at;
+    bool is_reply;
+  };
   struct Arrival {
     size_t from;
     LinkId link;  // or the number of a request to etcd
-    std::variant<Opened, Closed, cluster::Message, cluster::EtcdAnswer> what;
+    std::variant<Opened, Closed, Greeting, cluster::Message, cluster::EtcdAnswer> what;
   };
 
   explicit Network(World& world);

@@ -31,7 +31,14 @@ class Relay {
     } else if (cluster.by_quorum) {
       node_ = &elected_.emplace(host_names[host.index], cluster.settings, engine);
     } else {
-      node_ = &fixed_.emplace(host_names[host.index], cluster.settings, engine);
+      const cluster::Name& name = host_names[host.index];
+      node_ = &fixed_.emplace(name, cluster.settings, engine);
+      // In half of the runs --join names only the first host, so that only the list can name the others.
+      std::vector<std::string> join(host_names.begin(), host_names.end());
+      if (world_.plan.seed % 2 != 0) join = {host_names[host.index == 0 ? 1 : 0]};
+      loop_.host = &lagging_.emplace(engine, record_,
+                                     cluster::HostOptions{name, name, std::move(join), cluster.settings},
+                                     [&world = world_](const std::string& line) { world.trace(line); });
     }
     engine.start_ringing([&network = network_, &host] { network.ring(host.index); },
                          [&world = world_](const std::string& line) { world.trace(line); });
@@ -43,17 +50,19 @@ class Relay {
   ~Relay() {
     host_.listens = false;
     host_.status = {};
+    host_.may_be_promoted = false;
     kill_spare(world_, host_);
   }
 
   void run() {
     const uint64_t ends_one_in = cluster_.has_light_work ? 0 : 4000;
+    if (fixed_ && is_replaced_now()) return;
     while (!cluster_.is_ending && !(world_.actions_left > 0 && world_.random.one_in(ends_one_in))) {
       if (world_.now() >= tend_at_) tend();
       loop_.dial(*node_, std::bind_front(&Relay::wants_link_to, this));
       loop_.turn(*node_);
       observe();
-      if (fixed_) obey_operator();
+      if (fixed_) tend_lagging();
       loop_.wait();
     }
   }
@@ -83,7 +92,8 @@ class Relay {
 
   bool wants_link_to(const Host& peer) const {
     if (elected_) return elected_->peers_to_dial().contains(host_names[peer.index]);
-    return fixed_.value().wants_primary() && peer.status.role == cluster::Role::primary;
+    return fixed_.value().wants_primary() && peer.status.role == cluster::Role::primary &&
+           peer.standing.is_open;
   }
 
   void observe() {
@@ -129,17 +139,73 @@ class Relay {
       elected_->receive(cluster::EtcdAnswer{.failure = "etcd does not answer"}, loop_.now());
   }
 
-  // As `wharf cluster demote` here, and then `promote` on the heir once that has every commit.
-  void obey_operator() {
-    if (cluster_.primary != host_.index) return;
-    if (!engine_.allows_writes()) world_.trace(engine_.promote());
+  // The checks allow no loss, so the operator replaces only a primary whose commits have all crossed.
+  bool is_replaced_now() {
+    if (cluster_.primary != host_.index || cluster_.replaced || !engine_.confirms_alone() ||
+        engine_.is_open())
+      return false;
+    const cluster::Point last = engine_.last();
+    if (!std::exchange(cluster_.wants_failover, false)) return false;
+    for (const Host& heir : cluster_.hosts) {
+      if (&heir == &host_ || !heir.may_be_promoted || heir.confirmed != last) continue;
+      world_.trace(host_names[host_.index], " is replaced by ", host_names[heir.index]);
+      world_.count("cluster.", "forced_promotion");
+      cluster_.primary = heir.index;
+      cluster_.replaced = host_.index;
+      cluster_.heir.reset();
+      return true;
+    }
+    return false;
+  }
+
+  void tend_lagging() {
+    cluster::LaggingHost& lagging = lagging_.value();
+    const Call call(world_);
+    try {
+      lagging.tend(node_->status(), loop_.now());
+    } catch (const Error& error) {
+      call.require_excuse(error);
+    }
+    const uint64_t promoted_epoch = cluster_.promoted_epoch;
+    host_.standing = loop_.standing(*node_);
+    if (host_.standing.is_open && engine_.confirms_alone() && engine_.last().epoch < promoted_epoch)
+      world_.violate("'", host_names[host_.index], "' was replaced, and has opened");
+    const cluster::HostList list = lagging.hosts();
+    if (engine_.has_history() && list.is_stored() && !lagging.leads() &&
+        !list.has_member(host_names[host_.index]))
+      world_.violate("'", host_names[host_.index], "' has a copy that does not list it");
+    host_.may_be_promoted = host_.standing.is_sure && lagging.problems(loop_.now()).empty();
+    if (cluster_.primary == host_.index) obey_operator(lagging);
+  }
+
+  // As `wharf cluster demote --to` here, and then `promote` on the heir once that has every commit.
+  void obey_operator(cluster::LaggingHost& lagging) {
+    // A standby that has lost its disk gives no answer that counts.
+    const bool is_stuck =
+        !engine_.is_open() && lagging.obstacles(loop_.now()).find("empty disk") != std::string::npos;
+    if (!engine_.allows_writes() || is_stuck || cluster_.replaced) {
+      const bool is_planned = lagging.is_successor();
+      world_.count("cluster.", is_planned ? "planned_promotion" : "other_promotion");
+      world_.trace(lagging.promote(!is_planned));
+      cluster_.promoted_epoch = engine_.last().epoch;
+      cluster_.replaced.reset();
+    }
     if (!cluster_.heir) return;
-    if (!std::exchange(is_demoted_, true)) world_.trace(engine_.stop_writers());
+    if (!successor_) {
+      const size_t heir = *cluster_.heir;
+      try {
+        world_.trace(lagging.demote(host_names[heir]));
+      } catch (const cluster::Refused&) {
+        return;  // it does not follow yet
+      }
+      successor_ = heir;
+    }
     const CommitNumber end = engine_.stream_end();
-    if (cluster_.hosts[*cluster_.heir].confirmed.number < end) return;
-    cluster_.primary = *std::exchange(cluster_.heir, std::nullopt);
+    if (cluster_.hosts[*successor_].confirmed.number < end || !cluster_.hosts[*successor_].may_be_promoted)
+      return;
+    cluster_.primary = *std::exchange(successor_, std::nullopt);
+    cluster_.heir.reset();
     engine_.stop_leading();
-    is_demoted_ = false;
   }
 
   Cluster& cluster_;
@@ -149,10 +215,12 @@ class Relay {
   RealEngine& engine_;
   std::optional<cluster::Node> elected_;
   std::optional<cluster::FixedNode> fixed_;
+  cluster::RecordFile record_{host_.folder + "relay"};
+  std::optional<cluster::LaggingHost> lagging_;
   cluster::Participant* node_ = nullptr;
   Nanos tend_at_ = 0;
-  cluster::Point checked_;  // the newest confirmed commit that this host was seen to hold
-  bool is_demoted_ = false;
+  cluster::Point checked_;           // the newest confirmed commit that this host was seen to hold
+  std::optional<size_t> successor_;  // for which this host has stepped down
   bool has_marked_epoch_ = false;
   Loop loop_{cluster_, host_.index, host_.links, engine_};
 };

@@ -1,0 +1,193 @@
+#include "host/lagging_host.h"
+
+#include "base/hooks.h"
+#include "base/scope_exit.h"
+#include "files/quorum_file.h"
+
+namespace wharf::cluster {
+namespace {
+
+constexpr Time retry_gap = std::chrono::milliseconds(100);
+
+}  // namespace
+
+Standing LaggingHost::standing() const {
+  const Point last = engine_.last();
+  return {.is_open = engine_.is_open(),
+          .is_sure = engine_.has_history() && !engine_.has_quorum() && HostMachine::is_sure(state_),
+          .epoch = last.epoch,
+          .number = last.number};
+}
+
+void LaggingHost::look() {
+  HostState next{.has_history = engine_.has_history(),
+                 .is_open = engine_.is_open(),
+                 .last = {},
+                 .list = {},
+                 .record = record_.get(),
+                 .marked_version = state_.marked_version,
+                 .status = state_.status};
+  if (next.has_history) {
+    if (!has_read_marks_) next.marked_version = read_version_marks(engine_.pager().files().main());
+    // The commit must be of the list's epoch, and no earlier than the list's own.
+    std::string bytes;
+    for (next.last = engine_.confirmed();;) {
+      bytes = engine_.host_list();
+      const Point before = std::exchange(next.last, engine_.confirmed());
+      if (before.epoch == next.last.epoch) break;
+    }
+    next.list = decode_host_list(bytes, next.last.epoch);
+    next.leads = engine_.confirms_alone() || is_suspended();
+    has_read_marks_ = true;
+  }
+  state_ = std::move(next);
+}
+
+bool LaggingHost::is_suspended() const {
+  return !engine_.has_quorum() && record_.get().suspended_epoch == engine_.last().epoch;
+}
+
+bool LaggingHost::tend(const Status& status, Time now) {
+  state_.status = status;
+  look();
+  const HostActions actions = machine_.step(state_, now);
+  if (actions.step_down_for) step_down_for(*actions.step_down_for);
+  if (actions.has_passed_roll_call && !state_.is_open) {
+    reached("host.passes_roll_call");
+    engine_.open_as_primary();
+    state_.is_open = true;
+    log_("no other host knows of a later primary");
+  }
+  if (now < write_at_) return actions.has_passed_roll_call;
+  write_at_ = now + retry_gap;  // if one fails, as on a full disk
+  if (actions.list) commit(*actions.list);
+  if (actions.list_version && !actions.list) note_version(*actions.list_version);
+  if (unrecorded_yield_) record_.change([&](HostRecord& record) { record.yield = unrecorded_yield_; });
+  unrecorded_yield_.reset();
+  write_at_ = {};
+  return actions.has_passed_roll_call;
+}
+
+void LaggingHost::commit(const HostList& list) {
+  reached("host.commits_list");
+  engine_.commit_host_list(encode(list, engine_.host_list_bytes_max()));
+  note_own_change(list);
+}
+
+// A primary must be able to change its list on a full disk. Until the version is noted, which `tend` goes on trying, only its
+// standbys can show that its folder was put back.
+void LaggingHost::note_own_change(const HostList& list) try {
+  look();
+  note_version(list.version());
+} catch (const std::runtime_error& error) {
+  log_(concat("cannot record the new list of hosts yet: ", error.what()));
+}
+
+// The marks come first, since they may be on another disk than a full one.
+void LaggingHost::note_version(uint64_t version) {
+  if (engine_.has_history() && (state_.marked_version != version || !is_marked_)) {
+    write_version_marks(engine_.pager().files().main(), version);
+    state_.marked_version = version;
+    is_marked_ = true;
+  }
+  record_.change([&](HostRecord& record) {
+    record.list_version = version;
+    if (!state_.list) return;
+    record.old_hosts.clear();
+    record.old_epochs.clear();
+  });
+  state_.record = record_.get();
+}
+
+// Whatever this host went on to commit would part its history further from the one that the operator chose last.
+void LaggingHost::step_down_for(const Answer& rival) {
+  reached("host.steps_down");
+  const ScopeExit stop([&]() noexcept { engine_.stop_leading(); });
+  log_("'" + rival.from + "' shows another primary, which may have been promoted later. " + demote({}));
+  if (rival.standing.epoch > engine_.last().epoch) unrecorded_yield_ = {engine_.last(), rival.standing.epoch};
+}
+
+void LaggingHost::admit(const Name& standby) try {
+  look();
+  if (const std::optional<HostList> list = machine_.admit(state_, standby)) commit(*list);
+} catch (const Error& error) {
+  const std::string cause = concat("the primary cannot list '", standby, "': ", error.what());
+  if (!state_.list || !hosts().has_member(standby)) throw Refused(cause);
+  log_(cause);  // only its address is out of date
+}
+
+void LaggingHost::found() {
+  const HostList list{
+      .epoch = std::max(engine_.last().epoch + 1, epoch_by_clock()), .changes = 1, .past = {}, .hosts = {}};
+  engine_.found(list.epoch, encode(list, engine_.host_list_bytes_max()));
+  look();
+  note_version(list.version());
+}
+
+// A standby records its promotion first, or files that were put back would deny it. A shut primary could free no room for that.
+std::string LaggingHost::promote(bool accepts_loss) {
+  engine_.check_may_lead();
+  engine_.settle();
+  look();
+  const HostList list = machine_.promote(state_, epoch_by_clock(), accepts_loss);
+  const std::string bytes = encode(list, engine_.host_list_bytes_max());
+  if (!state_.leads) note_version(list.version());
+  reached("host.promotes");
+  std::string text = engine_.promote(list.epoch, bytes);
+  note_own_change(list);
+  return text;
+}
+
+// The commit that names the successor comes after the writers have stopped. So a host that has it has all the others.
+std::string LaggingHost::demote(const Name& successor) {
+  look();
+  if (!successor.empty() && is_suspended()) throw Refused("this host is about to found a quorum");
+  const std::optional<HostList> list =
+      successor.empty() ? std::nullopt : std::optional(machine_.name_successor(state_, successor));
+  state_.leads = false;
+  if (is_suspended()) {
+    record_.change([](HostRecord& record) { record.suspended_epoch.reset(); });
+    engine_.allow_writes(false);  // so that they no longer wait
+  } else {
+    engine_.stop_writers();
+  }
+  if (list) commit(*list);
+  return concat("This host is a standby now, with the commits up to ", engine_.stream_end(), ".");
+}
+
+std::string LaggingHost::remove(const std::string& name_or_address) {
+  look();
+  if (!machine_.knows_of(state_, name_or_address))
+    throw Error(Errc::not_found, "there is no standby named '" + name_or_address + "'");
+  if (state_.leads && state_.is_open) {
+    commit(machine_.remove(state_, name_or_address));
+  } else {
+    record_.change([&](HostRecord& record) { record = machine_.remove_later(state_, name_or_address); });
+  }
+  return "'" + name_or_address +
+         "' is forgotten, and must not be promoted. It comes back if its relay joins again.";
+}
+
+void LaggingHost::note_suspension() {
+  record_.change([&](HostRecord& record) { record.suspended_epoch = engine_.last().epoch; });
+}
+
+void LaggingHost::seek_quorum() {
+  if (engine_.confirms_alone()) note_suspension();
+  if (is_suspended()) engine_.suspend();
+  record_.change([](HostRecord& record) { record.seeks_quorum = true; });
+}
+
+void LaggingHost::stop_seeking_quorum() {
+  if (!record_.get().seeks_quorum && !record_.get().suspended_epoch) return;
+  if (is_suspended()) {
+    engine_.resume();
+    log_("no quorum was founded, and this relay has no --etcd, so this host confirms commits alone again");
+  }
+  record_.change([](HostRecord& record) {
+    record.suspended_epoch.reset();
+    record.seeks_quorum = false;
+  });
+}
+
+}  // namespace wharf::cluster

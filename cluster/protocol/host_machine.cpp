@@ -1,0 +1,357 @@
+#include "protocol/host_machine.h"
+
+#include <algorithm>
+
+namespace wharf::cluster {
+namespace {
+
+using State = ListedHost::State;
+
+constexpr int heartbeats_between_looks = 20;  // of a primary that only watches for a rival
+
+std::string joined(const std::vector<std::string>& words) {
+  std::string text;
+  for (const std::string& word : words) text += (text.empty() ? "" : ", ") + word;
+  return text;
+}
+
+HostList hosts_of(const HostState& state) {
+  return known_hosts(state.list, state.record, state.last.epoch);
+}
+
+HostList changed(HostList list) {
+  ++list.changes;
+  return list;
+}
+
+std::optional<uint64_t> version_had(const HostState& state) {
+  return std::max(state.record.list_version, state.marked_version);
+}
+
+bool was_put_back(const HostState& state) {
+  return version_had(state) > hosts_of(state).version();
+}
+
+// Why an answer does not show that its host knows no later primary. Empty if it does. A host that could have been promoted
+// must also be sure, or it may have forgotten that it was.
+std::string flaw_in(const Answer& answer, const HostState& state, const HostList& list) {
+  const Standing& theirs = answer.standing;
+  const bool is_stranger = list.is_stored() && !list.has_member(answer.from);
+  if (answer.is_in_quorum) return "is in a quorum of this database";
+  if (theirs.leads) return "has yet to step down";
+  if (!theirs.is_sure && !is_stranger) return "has an empty disk, or one that may have been put back";
+  const bool is_behind =
+      theirs.epoch == state.last.epoch ? theirs.number <= state.last.number : list.has_replaced(theirs.epoch);
+  return is_behind ? "" : "has commits that this host lacks";
+}
+
+}  // namespace
+
+HostList known_hosts(const std::optional<HostList>& stored, const HostRecord& record, uint64_t epoch) {
+  HostList list = stored.value_or(HostList{.epoch = epoch, .past = {}, .hosts = {}});
+  if (!stored) {
+    for (const auto& [name, address] : record.old_hosts) list.hosts.push_back({name, address});
+    for (const uint64_t each : std::set(record.old_epochs.begin(), record.old_epochs.end()))
+      list.add_past(each);
+  }
+  if (record.lost_in_version != list.version()) return list;
+  for (const std::string& each : record.lost) list.mark_lost(each);
+  return list;
+}
+
+void HostMachine::hear(const Answer& answer) {
+  if (answer.from != options_.name) by_name_[answer.from] = answer;
+  if (!answer.dialled.empty()) by_address_[answer.dialled] = answer;
+}
+
+HostActions HostMachine::step(const HostState& state, Time now) {
+  if (!started_at_) started_at_ = now;
+  HostActions actions;
+  HostList list = hosts_of(state);
+  // Only an open primary lets a standby follow, so whatever this host had before no longer matters.
+  if (state.status.role == Role::standby || (state.leads && state.is_open))
+    actions.list_version = state.has_history ? list.version() : 0;
+  if (!state.leads) return actions;
+  if (const Answer* rival = later_primary(state, list))
+    return {.step_down_for = *rival, .list = {}, .list_version = {}};
+  actions.has_passed_roll_call = passes_roll_call(state, list, now);
+  if (actions.has_passed_roll_call) called_epoch_ = state.last.epoch;
+  if (!state.is_open) return actions;
+  list = brought_up_to_date(state, std::move(list));
+  end_joining(state, list);
+  if (list != state.list) actions.list = changed(std::move(list));
+  return actions;
+}
+
+// Epochs come from clocks, which may be wrong. So a host that has just returned also gives way to a primary of an earlier one,
+// unless it knows that it took that one's place.
+const Answer* HostMachine::later_primary(const HostState& state, const HostList& list) const {
+  const uint64_t own = state.last.epoch;
+  for (const auto& [name, answer] : by_name_) {
+    const Standing& theirs = answer.standing;
+    if (theirs.epoch > own) return &answer;
+    if (theirs.leads && !list.has_replaced(theirs.epoch) && (theirs.epoch == own || called_epoch_ != own))
+      return &answer;
+  }
+  return nullptr;
+}
+
+// Each host that has given no sound answer since that time, by its name or else its address, and any flaw in its answer.
+std::vector<std::string> HostMachine::missing(const HostState& state, const HostList& list, Time since,
+                                              Time now) const {
+  std::vector<std::string> found;
+  const auto judge = [&](const std::string& who, const auto& answers, bool may_be_silent) {
+    const auto answer = answers.find(who);
+    if (answer == answers.end() || answer->second.asked_at < since) {
+      if (!may_be_silent) found.push_back(who);
+    } else if (const std::string flaw = flaw_in(answer->second, state, list); !flaw.empty()) {
+      found.push_back(who + " (which " + flaw + ")");
+    }
+  };
+  const auto is_other = [&](const ListedHost& host) { return host.name != options_.name; };
+  for (const ListedHost& host : list.hosts) {
+    if (is_other(host) && !host.is_lost()) judge(host.name, by_name_, false);
+  }
+  // A new cluster has nobody who could have been promoted, and its standbys' relays need not be up yet.
+  const bool is_new = list.is_stored() && list.past.empty() && std::ranges::none_of(list.hosts, is_other);
+  const bool has_waited = now - started_at_.value_or(now) >= options_.settings.silence;
+  for (const std::string& address : options_.join) {
+    if (!is_own(address) && std::ranges::count(list.hosts, address, &ListedHost::address) == 0)
+      judge(address, by_address_, is_new && has_waited);
+  }
+  return found;
+}
+
+std::string HostMachine::obstacles(const HostState& state, Time now) const {
+  const HostList list = hosts_of(state);
+  if (was_put_back(state)) return "its files are older than some that it has had";
+  if (!list.is_stored() && list.hosts.empty() && !joins_another())
+    return "its files are from before release 0.8 and name no other host, so give its relay --join";
+  const std::vector<std::string> names = missing(state, list, now - options_.settings.link_timeout, now);
+  return names.empty() ? "" : "it waits for " + joined(names);
+}
+
+// A host may be promoted after it has answered, while another is awaited. So all answer again once the last has.
+bool HostMachine::passes_roll_call(const HostState& state, const HostList& list, Time now) {
+  if (!obstacles(state, now).empty()) {
+    all_answered_at_.reset();
+    return false;
+  }
+  if (!all_answered_at_) all_answered_at_ = now;
+  if (!missing(state, list, *all_answered_at_, now).empty()) return false;
+  all_answered_at_.reset();
+  return true;
+}
+
+std::vector<std::string> HostMachine::addresses_to_ask(const HostState& state, Time now) {
+  if (!state.leads || now < ask_at_) return {};
+  const bool is_awaited = !state.is_open || state.record.seeks_quorum;
+  ask_at_ = now + options_.settings.heartbeat * (is_awaited ? 1 : heartbeats_between_looks);
+  std::set addresses(options_.join.begin(), options_.join.end());
+  for (const ListedHost& host : hosts_of(state).hosts) {
+    if (host.name != options_.name && !host.address.empty() && !host.is_lost())
+      addresses.insert(host.address);
+  }
+  addresses.erase(options_.address);
+  return {addresses.begin(), addresses.end()};
+}
+
+bool HostMachine::is_sure(const HostState& state) {
+  return state.has_history && version_had(state) && !was_put_back(state);
+}
+
+bool HostMachine::is_own(const std::string& address) const {
+  const auto answer = by_address_.find(address);
+  return address == options_.address || (answer != by_address_.end() && answer->second.from == options_.name);
+}
+
+bool HostMachine::joins_another() const {
+  return !std::ranges::all_of(options_.join, [&](const std::string& address) { return is_own(address); });
+}
+
+bool HostMachine::is_to_join(const std::string& address) const {
+  return std::ranges::count(options_.join, address) != 0;
+}
+
+// A host is listed under its address in --join if it has one, so that to remove the host ends the wait for that too.
+HostList HostMachine::brought_up_to_date(const HostState& state, HostList list) const {
+  if (options_.name.empty()) return list;
+  if (list.find(options_.name) == nullptr) list.hosts.push_back({options_.name, options_.address});
+  for (const auto& [name, answer] : by_name_) {
+    if (!list.is_stored() && list.find(name) == nullptr && answer.standing.epoch != 0)
+      list.hosts.push_back({name, answer.address});
+    if (called_epoch_ == state.last.epoch && !answer.standing.leads &&
+        !list.has_replaced(answer.standing.epoch))
+      list.add_past(answer.standing.epoch);
+  }
+  for (ListedHost& host : list.hosts) {
+    if (host.name == options_.name) {
+      host.state = State::primary;
+    } else if (host.state == State::primary || host.state == State::successor) {
+      host.state = State::standby;
+    }
+    // A command in the relay's place takes no step, and does not know --join.
+    if (!started_at_ || host.is_lost() || host.address.empty() || is_to_join(host.address)) continue;
+    if (host.name == options_.name) host.address = options_.address;
+    for (const auto& [address, answer] : by_address_) {
+      if (answer.from == host.name && is_to_join(address)) host.address = address;
+    }
+  }
+  return list;
+}
+
+void HostMachine::end_joining(const HostState& state, HostList& list) {
+  std::map<Name, uint64_t> listed_by;
+  for (ListedHost& host : list.hosts) {
+    if (host.state != State::joining) continue;
+    const uint64_t number = listed_by_.try_emplace(host.name, state.last.number).first->second;
+    listed_by[host.name] = number;
+    const auto knows = [&](const Name& name) {
+      const auto standby = state.status.standbys.find(name);
+      return standby != state.status.standbys.end() && standby->second.synced >= number;
+    };
+    if (std::ranges::all_of(list.unaware_of(host.name), knows)) host.state = State::standby;
+  }
+  listed_by_ = std::move(listed_by);
+}
+
+std::vector<std::string> HostMachine::problems(const HostState& state, Time now) const {
+  std::vector<std::string> found;
+  if (state.leads && !state.is_open) {
+    const std::string cause = obstacles(state, now);
+    found.push_back(
+        "this host may have been replaced, and neither answers nor commits yet: " +
+        (cause.empty() ? "it is asking the other hosts" : cause) +
+        ". For a host that is lost, run `wharf cluster remove` here with that name or address. If "
+        "none was promoted, `wharf cluster promote --accept-loss` here goes on without them for now");
+  }
+  const HostList list = hosts_of(state);
+  for (const ListedHost& host : list.hosts) {
+    const std::vector<Name> unaware = list.unaware_of(host.name);
+    if (!unaware.empty() && (state.leads || host.name == options_.name))
+      found.push_back("'" + host.name +
+                      "' cannot be promoted until these have caught up or are removed: " + joined(unaware));
+  }
+  if (!state.leads && state.has_history && !is_sure(state))
+    found.emplace_back(
+        "this host's files may have been put back, so its answers count only once it has followed");
+  return found;
+}
+
+std::optional<HostList> HostMachine::admit(const HostState& state, const Name& standby) {
+  HostList list = hosts_of(state);
+  if (!state.leads || !state.is_open) {
+    if (list.is_stored() && list.has_member(standby)) return std::nullopt;
+    throw Refused("the primary has stepped down, and lists no new standby");
+  }
+  list = brought_up_to_date(state, std::move(list));
+  const std::string& address = by_name_.at(standby).address;
+  if (!list.has_member(standby)) {
+    std::erase_if(list.hosts, [&](const ListedHost& host) { return host.name == standby; });
+    list.hosts.push_back({standby, address, State::joining});
+    if (list.unaware_of(standby).empty()) list.hosts.back().state = State::standby;
+    listed_by_.erase(standby);
+    ask_at_ = {};  // to learn its address in --join
+  }
+  if (std::string& listed = list.find(standby)->address; !listed.empty() && !is_to_join(listed))
+    listed = address;
+  list = brought_up_to_date(state, std::move(list));
+  return list == state.list ? std::nullopt : std::optional(changed(std::move(list)));
+}
+
+bool HostMachine::is_successor(const HostState& state) const {
+  const ListedHost* own = state.list ? state.list->find(options_.name) : nullptr;
+  const auto is_later = [&](const auto& each) { return each.second.standing.epoch > state.last.epoch; };
+  return own != nullptr && own->state == State::successor && is_sure(state) &&
+         std::ranges::none_of(by_name_, is_later);
+}
+
+bool HostMachine::knows_of(const HostState& state, const std::string& name_or_address) const {
+  const auto is_meant = [&](const ListedHost& host) {
+    return !name_or_address.empty() && (host.name == name_or_address || host.address == name_or_address);
+  };
+  // A command in the relay's place does not know --join.
+  return std::ranges::any_of(hosts_of(state).hosts, is_meant) || is_to_join(name_or_address) ||
+         (options_.join.empty() && name_or_address.find(':') != std::string::npos);
+}
+
+void HostMachine::check_may_be_promoted(const HostState& state, const HostList& list) const {
+  if (was_put_back(state) && !joins_another())
+    throw Refused(
+        "this host's files are older than some that it has had, so they may not list every host; start its "
+        "relay with all of them in --join, and try again");
+  if (state.leads || !list.is_stored() || list.hosts.empty()) return;
+  if (options_.name.empty())
+    throw Refused("this host has no record of its name; start its relay, and try again");
+  if (!list.has_member(options_.name))
+    throw Refused("'" + options_.name +
+                  "' is not among the database's hosts, so no primary would ask it whether it was promoted; "
+                  "start its relay under the name that it had, or let it follow the primary first");
+  if (const std::vector<Name> unaware = list.unaware_of(options_.name); !unaware.empty())
+    throw Refused(
+        "these may not know of this host, and so would not ask it if they were promoted too: " +
+        joined(unaware) +
+        ". Promote one of them, or else run `wharf cluster remove` here for each; they can join again");
+}
+
+HostList HostMachine::promote(const HostState& state, uint64_t epoch_min, bool accepts_loss) {
+  if (!accepts_loss && !is_successor(state))
+    throw Refused(
+        "any commit that has not reached this host would be lost; if you accept that, give --accept-loss. To "
+        "lose nothing, run `wharf cluster demote --to` with this host's name on the primary first");
+  HostList list = hosts_of(state);
+  check_may_be_promoted(state, list);
+  list = brought_up_to_date(state, std::move(list));
+  list.epoch = std::max({epoch_min, list.version() + 1, version_had(state).value_or(0) + 1});
+  for (const auto& [name, answer] : by_name_) list.epoch = std::max(list.epoch, answer.standing.epoch + 1);
+  list.changes = 1;
+  list.add_past(state.last.epoch);
+  for (const auto& [name, answer] : by_name_) list.add_past(answer.standing.epoch);
+  called_epoch_ = list.epoch;
+  ask_at_ = {};
+  return list;
+}
+
+HostList HostMachine::name_successor(const HostState& state, const Name& successor) const {
+  if (!state.leads) throw Refused("this host is not the primary");
+  if (!state.is_open) throw Refused("this host may have been replaced, so it cannot name a successor");
+  HostList list = hosts_of(state);
+  ListedHost* host = list.find(successor);
+  const auto standby = state.status.standbys.find(successor);
+  if (host == nullptr || host->state != State::standby || standby == state.status.standbys.end() ||
+      standby->second.needs_copy || standby->second.has_parted)
+    throw Refused("'" + successor + "' is no standby that follows this host's relay and can be promoted");
+  host->state = State::successor;
+  return changed(std::move(list));
+}
+
+void HostMachine::check_is_removable(const HostState& state, const std::string& name_or_address) const {
+  HostList list = hosts_of(state);
+  if (!state.leads && list.unaware_of(options_.name).empty())
+    throw Refused("this host is not the primary; remove the standby there");
+  list.mark_lost(name_or_address);
+  for (const ListedHost& host : list.hosts) {
+    if (host.is_lost() && !host.name.empty() && host.name == options_.name)
+      throw Refused("'" + name_or_address + "' is this host");
+    if (host.is_lost() && state.status.standbys.contains(host.name))
+      throw Refused("'" + host.name + "' still has a link to this host; stop its relay first");
+  }
+}
+
+HostList HostMachine::remove(const HostState& state, const std::string& name_or_address) const {
+  check_is_removable(state, name_or_address);
+  HostList list = brought_up_to_date(state, hosts_of(state));
+  list.mark_lost(name_or_address);
+  return changed(std::move(list));
+}
+
+HostRecord HostMachine::remove_later(const HostState& state, const std::string& name_or_address) const {
+  check_is_removable(state, name_or_address);
+  HostRecord record = state.record;
+  const uint64_t version = hosts_of(state).version();
+  if (std::exchange(record.lost_in_version, version) != version) record.lost.clear();
+  record.lost.insert(name_or_address);
+  return record;
+}
+
+}  // namespace wharf::cluster

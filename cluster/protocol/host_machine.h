@@ -1,0 +1,96 @@
+// Decides whether a host of a cluster without etcd may lead. It has no I/O, clock or randomness: it is shown the host's state and the
+// other hosts' answers, and says what to do. host/lagging_host.h carries that out, and tests/cluster/model/lagging.pml models it.
+//
+// 1. A standby is in the host list before it gets a byte, and is promoted only once the hosts listed before it know of it.
+// 2. A primary's session starts shut, and a shut primary makes no commit and serves nobody.
+// 3. It opens after a *roll call*: every host in the list and in --join has answered that it knows no later primary, or is lost.
+// 4. A primary steps down as soon as it hears of a later epoch.
+//
+// So a primary that opens has not been replaced, unless that happened after its roll call, or on a host that was called lost.
+#pragma once
+
+#include "protocol/host_list.h"
+#include "protocol/host_record.h"
+#include "protocol/roll_call.h"
+#include "protocol/status.h"
+
+namespace wharf::cluster {
+
+struct HostOptions {
+  Name name;  // empty for a command on a host where no relay has left its name
+  std::string address;
+  std::vector<std::string> join;
+  Settings settings;
+};
+
+struct HostState {
+  bool has_history = false;
+  bool leads = false;  // it confirms alone, or would but for a quorum that it is to found
+  bool is_open = false;
+  Point last;
+  std::optional<HostList> list;
+  HostRecord record;
+  std::optional<uint64_t> marked_version;  // as HostRecord::list_version, from outside the database's folder
+  Status status;                           // of its FixedNode
+};
+
+// In the order in which they are to be carried out.
+struct HostActions {
+  std::optional<Answer> step_down_for;
+  bool has_passed_roll_call = false;     // so the session opens, and a quorum may be founded
+  std::optional<HostList> list;          // to commit
+  std::optional<uint64_t> list_version;  // to record and mark
+};
+
+// The stored list or else the hosts that an older release noted, with those that the operator has called lost since.
+HostList known_hosts(const std::optional<HostList>& stored, const HostRecord& record, uint64_t epoch);
+
+class HostMachine {
+ public:
+  explicit HostMachine(HostOptions options) : options_(std::move(options)) {}
+
+  void hear(const Answer& answer);
+  [[nodiscard]] HostActions step(const HostState& state, Time now);
+  std::vector<std::string> addresses_to_ask(const HostState& state, Time now);
+  static bool is_sure(const HostState& state);
+
+  // For the status.
+  std::vector<std::string> problems(const HostState& state, Time now) const;
+  std::string obstacles(const HostState& state, Time now) const;  // to a roll call; empty if there is none
+
+  // Each of these gives the list to commit, or throws Refused.
+  std::optional<HostList> admit(const HostState& state, const Name& standby);
+  // With the epoch to begin. `epoch_min` comes from a clock, since the host may have missed other promotions.
+  HostList promote(const HostState& state, uint64_t epoch_min, bool accepts_loss);
+  HostList name_successor(const HostState& state, const Name& successor) const;  // once writers have stopped
+  // The first is for an open primary, and the second for any other host.
+  HostList remove(const HostState& state, const std::string& name_or_address) const;
+  HostRecord remove_later(const HostState& state, const std::string& name_or_address) const;
+
+  bool is_successor(const HostState& state) const;
+  bool knows_of(const HostState& state, const std::string& name_or_address) const;
+
+ private:
+  const Answer* later_primary(const HostState& state, const HostList& list) const;
+  std::vector<std::string> missing(const HostState& state, const HostList& list, Time since, Time now) const;
+  bool passes_roll_call(const HostState& state, const HostList& list, Time now);
+  HostList brought_up_to_date(const HostState& state, HostList list) const;
+  void end_joining(const HostState& state, HostList& list);
+  void check_may_be_promoted(const HostState& state, const HostList& list) const;
+  void check_is_removable(const HostState& state, const std::string& name_or_address) const;
+  bool is_own(const std::string& address) const;
+  bool joins_another() const;
+  bool is_to_join(const std::string& address) const;
+
+  HostOptions options_;
+  std::map<Name, Answer> by_name_;  // the latest
+  std::map<std::string, Answer> by_address_;
+  std::optional<Time> started_at_;
+  std::optional<Time> all_answered_at_;
+  std::optional<uint64_t>
+      called_epoch_;                    // for which this relay has passed a roll call, or made the promotion
+  std::map<Name, uint64_t> listed_by_;  // a commit that has the entry, for each host that is joining
+  Time ask_at_{};
+};
+
+}  // namespace wharf::cluster

@@ -1,0 +1,42 @@
+// What the hosts of a cluster without etcd tell each other as they greet, and what a relay's loop does with that.
+#pragma once
+
+#include <vector>
+
+#include "protocol/context.h"
+
+namespace wharf::cluster {
+
+struct Standing {
+  bool leads = false;    // the operator has made it the primary
+  bool is_open = false;  // and its session is open
+  bool is_sure = false;  // it has a database, which is not known to be an older one than it once had
+  uint64_t epoch = 0;    // these two are of its last commit, and 0 if it has none
+  uint64_t number = 0;
+
+  bool operator==(const Standing&) const = default;
+};
+
+// Any greeting is one, whichever end dialled.
+struct Answer {
+  Name from;
+  std::string address;  // at which it says that it can be reached
+  std::string dialled;  // empty if it was the one to dial
+  Standing standing;
+  bool is_in_quorum = false;
+  Time asked_at{};  // when the connection was made
+};
+
+// The host, as the loop sees it.
+class RollCallHost {
+ public:
+  virtual ~RollCallHost() = default;
+
+  virtual Standing standing() const = 0;                            // but for `leads`, which the loop knows
+  virtual std::vector<std::string> addresses_to_ask(Time now) = 0;  // each is greeted once, and left
+  virtual void hear(const Answer& answer) = 0;
+  // Before a standby's link to this open primary carries anything. Throws Refused.
+  virtual void admit(const Name& standby) = 0;
+};
+
+}  // namespace wharf::cluster

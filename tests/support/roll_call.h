@@ -1,0 +1,21 @@
+// For a test that has a lagging primary and no relay.
+#pragma once
+
+#include "replica/replica.h"
+#include "support/pager_of.h"
+
+namespace wharf {
+
+// Opens its session, as a relay does after a roll call. Any other database is left as it is.
+inline void pass_roll_call(const Database& database) {
+  Pager& pager = pager_of(database);
+  if (node_mode(pager.log().region()) == NodeMode::shut_primary)
+    replica::Replica(pager, /*is_spare=*/true).open_as_primary();
+}
+
+inline Database past_roll_call(Database database) {
+  pass_roll_call(database);
+  return database;
+}
+
+}  // namespace wharf
