@@ -161,13 +161,20 @@ void Scrubber::scrub_free_pages(uint64_t own_hidden) {
   scrub_pending_pages();
 }
 
+// Only another look tells whether a page that was taken meanwhile is held aside. The caller may have no time for one.
+void Scrubber::scrub_pending_pages() {
+  for (int sweeps = 1; !sweep_pending_pages() && sweeps < sweeps_max; ++sweeps) {
+  }
+}
+
 // A page that is neither free nor aside needs nothing: whoever put it to use started it from zeros, and one that
 // came off the page count was never written, or has been dropped.
-void Scrubber::scrub_pending_pages() {
+bool Scrubber::sweep_pending_pages() {
   const auto [free, aside] = in_snapshot(
       lane_, [&](PageReader& pages) { return std::pair(tree::free_runs(pages), runs_aside(pages, 0)); });
   const std::vector<tree::Run> to_zero = overlap(pending_pages_, free);
   pending_pages_ = overlap(pending_pages_, aside);
+  const uint64_t held = tree::pages_in(pending_pages_);
   reached("compact.listed_free_pages");
   std::vector<PageId> ids;
   for (const tree::Run& run : to_zero) {
@@ -178,6 +185,7 @@ void Scrubber::scrub_pending_pages() {
   }
   if (!ids.empty()) zero_if_free(ids);
   std::ranges::sort(pending_pages_, {}, &tree::Run::first);
+  return tree::pages_in(pending_pages_) == held;
 }
 
 // A page that has been taken meanwhile may only have been lent, so it is pending again.

@@ -48,6 +48,7 @@ class Scrubber {
   void sweep(Leaves leaves);
   void survey(const tree::Node& node, const std::string& lower_bound, Stretch& stretch);
   void scrub_paths(const tree::ListedTree& listed, std::span<const std::string> keys);
+  bool sweep_pending_pages();  // false if others took some of the free ones first
   void zero_if_free(const std::vector<PageId>& sorted_ids);
   bool is_pending(PageId id) const { return id < pending_.size() && pending_[id]; }
   void cross_off(PageId id);

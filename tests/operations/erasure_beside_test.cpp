@@ -166,6 +166,31 @@ TEST_F(ErasureBeside, CompactionClearsPagesThatAreBorrowedAfterItHasListedThem) 
   compact_beside_a_load_from("compact.listed_free_pages");
 }
 
+// A load gives its pages back at the compaction's last look, and a writer takes them before they are cleared. With no time to
+// wait, a try may instead meet a snapshot that has only just ended.
+TEST_F(ErasureBeside, CompactionIsNotHeldUpByFreePagesThatAWriterTakes) {
+  drop_secrets(10'000, 60);
+  std::optional<Error> refusal;
+  ASSERT_TRUE(eventually([&] {
+    std::optional<BulkLoader> loader = start_load(db(), numbered_rows(5, 200));
+    bool has_written = false;
+    instrumented::on_step([&](std::string_view step) {
+      if (step == "compact.awaits_others") loader.reset();
+      if (step != "compact.listed_free_pages" || loader || std::exchange(has_written, true)) return;
+      db().update([](Transaction& change) {
+        const Table table = change.create_table("taken");
+        const uint64_t size = change.get(table, "value").value_or("").size();
+        change.put(table, "value", std::string(size + 200'000, '.'));
+      });
+    });
+    refusal = caught([&] { compact_from_outside(0s); }, Errc::busy);
+    instrumented::on_step(nullptr);
+    return has_written && !(refusal && std::string(refusal->what()).find("timed out") != std::string::npos);
+  }));
+  EXPECT_FALSE(refusal) << refusal->what();
+  expect_cleared();
+}
+
 // The exclusive transaction keeps the backup from committing any cleanup.
 class BackupWithNoCommit : public ErasureBeside {
  protected:
