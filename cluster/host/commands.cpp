@@ -5,6 +5,7 @@
 #include "api/state.h"
 #include "base/scope_exit.h"
 #include "files/quorum_file.h"
+#include "host/forced_promotion.h"
 #include "host/glance.h"
 #include "host/service.h"
 
@@ -12,14 +13,6 @@ namespace wharf::cluster {
 namespace {
 
 constexpr Time status_wait_max = std::chrono::seconds(2);
-constexpr Time election_wait = std::chrono::seconds(3);
-
-std::string text_of_answer(const std::string& answer) {
-  if (answer.starts_with(order::in_doubt)) throw Error(Errc::outcome_unknown, printable(answer.substr(1)));
-  if (answer.starts_with(order::not_found)) throw Error(Errc::not_found, printable(answer.substr(1)));
-  if (!answer.starts_with(order::done)) throw Refused(printable(answer.substr(1)));
-  return answer.substr(1);
-}
 
 // None if the cluster's standbys may lag.
 std::optional<Enrolment> enrolment_of(const Target& target) {
@@ -34,60 +27,6 @@ Etcd etcd_of(const Target& target) {
   const std::optional<Enrolment> enrolment = enrolment_of(target);
   if (!enrolment) throw Refused("this cluster has no etcd; move its primary with `demote` and `promote`");
   return enrolment->client();
-}
-
-// False if the time is up first.
-bool await_record(const Target& target, Etcd& etcd, const std::function<bool(const Record&)>& is_done) {
-  for (const Time deadline = steady_now() + target.timeout; !is_done(etcd.read().record);) {
-    if (steady_now() > deadline) return false;
-    std::this_thread::sleep_for(Settings().tick());
-  }
-  return true;
-}
-
-bool is_led_by(const Record& record, const Name& name) {
-  return record.opener == name && record.opened.epoch == record.epoch;
-}
-
-// This host may only be cut off from the others. If they can elect a primary, etcd shows it.
-void check_nobody_is_elected(const Target& target, const Enrolment& enrolment) {
-  Etcd etcd = enrolment.client();
-  if (!etcd.find()) return;
-  const auto elects = [](const Record& record) {
-    return !record.primary.empty() || !record.winners().empty();
-  };
-  etcd.update([&](Record& record) {
-    if (elects(record)) record.raise_epoch();
-  });
-  if (await_record({target.database, election_wait}, etcd, elects))
-    throw Refused("the cluster can still elect a primary, and lose nothing; use `wharf cluster switch`");
-}
-
-// Such hosts may have a quorum, which etcd no longer shows, since they cannot read its record.
-void check_no_other_release_answers(const Target& target) {
-  text_of_answer(ask_relay(Home(target.database), order::may_seize, target.timeout)
-                     .text.value_or("-its relay did not answer"));
-}
-
-std::string promote_through_etcd(const Target& target, const Enrolment& enrolment) {
-  const HostReport report = report_on(target, 0);
-  if (report.relay != "running")
-    throw Refused("this host's relay must be running, so that it can tell whether there is still a primary");
-  if (report.primary.state != "away" && report.role != "primary")
-    throw Refused("the primary '" + report.primary.name + "' is still there; use `wharf cluster switch`");
-  if (!has_database_at(target.database) || glance_at_member(target.database).is_half_copied)
-    fail(Errc::invalid_argument, target.database.string(),
-         "has no whole copy, so it cannot become the primary");
-  check_no_other_release_answers(target);
-  check_nobody_is_elected(target, enrolment);
-  seize(enrolment, glance_at_member(target.database).epoch);
-  const std::string done = "This host is the cluster's only member now. ";
-  Etcd etcd = enrolment.client();
-  if (await_record(target, etcd, [&](const Record& record) { return is_led_by(record, enrolment.name); }))
-    return done +
-           "It is the primary, and takes commits once a second host has joined. Restart the others' relays, "
-           "or run `wharf cluster leave` to go on alone.";
-  return done + "Start its relay anew to make it the primary, and then the others'.";
 }
 
 // Has the relay do it or, if there is none, takes its place and calls `work`.
@@ -167,6 +106,25 @@ void check_may_found(const Home& home, const EtcdOptions& etcd, Time timeout) {
 
 }  // namespace
 
+std::string text_of_answer(const std::string& answer) {
+  if (answer.starts_with(order::in_doubt)) throw Error(Errc::outcome_unknown, printable(answer.substr(1)));
+  if (answer.starts_with(order::not_found)) throw Error(Errc::not_found, printable(answer.substr(1)));
+  if (!answer.starts_with(order::done)) throw Refused(printable(answer.substr(1)));
+  return answer.substr(1);
+}
+
+bool await_record(const Target& target, Etcd& etcd, const std::function<bool(const Record&)>& is_done) {
+  for (const Time deadline = steady_now() + target.timeout; !is_done(etcd.read().record);) {
+    if (steady_now() > deadline) return false;
+    std::this_thread::sleep_for(Settings().tick());
+  }
+  return true;
+}
+
+bool is_led_by(const Record& record, const Name& name) {
+  return record.opener == name && record.opened.epoch == record.epoch;
+}
+
 // Whatever can be refused comes before the first change. A standby could not start beside a database that a failure had left.
 std::string init_cluster(const Target& target, const std::string& key_file, const EtcdOptions& etcd) {
   const std::string path = target.database;
@@ -245,7 +203,7 @@ std::string promote(const Target& target, bool accepts_loss) {
     if (!accepts_loss)
       throw Refused(
           "any commit that has not reached this host would be lost; if you accept that, give --accept-loss");
-    return promote_through_etcd(target, *enrolment);
+    return force_promotion(target, *enrolment);
   }
   return carry_out(target, accepts_loss ? order::promote : order::take_over, [&](LaggingHost& host) {
     return host.promote(accepts_loss) +

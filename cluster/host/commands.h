@@ -23,4 +23,10 @@ std::string switch_primary(const Target& target, const Name& name);
 std::string vouch(const Target& target, const Name& name);
 std::string leave_cluster(const Target& target);
 
+// What they share.
+std::string text_of_answer(const std::string& answer);  // of a relay. Throws if that refuses
+// False if the time is up first.
+bool await_record(const Target& target, Etcd& etcd, const std::function<bool(const Record&)>& is_done);
+bool is_led_by(const Record& record, const Name& name);
+
 }  // namespace wharf::cluster

@@ -7,6 +7,8 @@ namespace {
 
 constexpr uint64_t sessions_to_commit = 2;
 constexpr const char* unnamed_founder = "-founder";  // until its relay has given it a name
+constexpr const char* fork_name = "-fork";           // whose address is the new id
+constexpr uint64_t sessions_never_reached = uint64_t{1} << 40;
 
 // Epochs and sessions go on rising, so that no host takes the change for a loss of etcd's data.
 Record alone_after(const Record& old, const Enrolment& enrolment, const Point& last) {
@@ -23,6 +25,13 @@ Record alone_after(const Record& old, const Enrolment& enrolment, const Point& l
 bool supersedes(const Point& last, const Record& record) {
   return record.sessions < sessions_to_commit &&
          std::pair(record.epoch - 1, record.opened.number) < last.rank();
+}
+
+// If etcd has none, `next` is given an empty one.
+void replace_record(const Enrolment& enrolment, const std::function<Record(Record)>& next) {
+  Etcd etcd = enrolment.client();
+  if (!etcd.find()) return etcd.create(next({}));
+  etcd.update([&](Record& record) { record = next(record); });
 }
 
 void take_over(Record& record, const Enrolment& enrolment, const Point& last) {
@@ -81,6 +90,12 @@ void enrol(const Home& home, const Enrolment& enrolment, Duty duty, const Point&
   }
   home.record().change([](HostRecord& own) { own.founder_epoch = own.suspended_epoch = std::nullopt; });
   etcd.update([&](Record& record) {
+    if (has_forked(record)) {
+      throw Refused(
+          "the histories have parted: a host was promoted after etcd had lost its data, and has the new id " +
+          record.members.at(fork_name).address +
+          ". Read what you need from this host, and then give it an empty folder");
+    }
     if (is_reserved(record)) {
       if (record.opened != last) throw Refused("the relay of the cluster's first host has not started yet");
       if (duty != Duty::vote) throw Refused("the first member of a cluster must vote");
@@ -104,12 +119,25 @@ bool was_removed(const Enrolment& enrolment) {
          !stored->record.members.contains(enrolment.name);
 }
 
-void seize(const Enrolment& enrolment, uint64_t last_epoch) {
+void seize(const Enrolment& enrolment, uint64_t last_epoch, const Record& known) {
   if (enrolment.name.empty()) throw Refused("no relay has run here yet; start one first");
-  Etcd etcd = enrolment.client();
-  const Point any_log{.epoch = last_epoch};
-  if (!etcd.find()) return etcd.create(alone_after({.sessions = sessions_to_commit}, enrolment, any_log));
-  etcd.update([&](Record& record) { record = alone_after(record, enrolment, any_log); });
+  replace_record(enrolment, [&](Record old) {
+    old.epoch = std::max(old.epoch, known.epoch);
+    old.sessions = std::max({old.sessions, known.sessions, sessions_to_commit});
+    old.removed.insert(known.removed.begin(), known.removed.end());
+    return alone_after(old, enrolment, {.epoch = last_epoch});
+  });
+}
+
+void end_forked_cluster(const Enrolment& old, const std::string& new_id) {
+  replace_record(old, [&](Record record) {
+    record.sessions = std::max(record.sessions, sessions_never_reached);
+    return alone_after(record, {.name = fork_name, .address = new_id}, {});
+  });
+}
+
+bool has_forked(const Record& record) {
+  return record.voters.contains(fork_name);
 }
 
 }  // namespace wharf::cluster

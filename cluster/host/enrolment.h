@@ -27,7 +27,10 @@ bool is_reserved(const Record& record);
 // Makes sure that etcd lists this host, whose log ends at `last`. Throws Refused, and may then be called again.
 void enrol(const Home& home, const Enrolment& enrolment, Duty duty, const Point& last);
 bool was_removed(const Enrolment& enrolment);
-// Makes this host the only member, whatever the others hold, and even if etcd has lost the record.
-void seize(const Enrolment& enrolment, uint64_t last_epoch);
+// Makes this host the only member, whatever the others hold, and even if etcd has lost the record. `known` is its relay's last.
+void seize(const Enrolment& enrolment, uint64_t last_epoch, const Record& known);
+// Leaves a record that no host can join, and that ends the session of any that reads it (host/fork.h).
+void end_forked_cluster(const Enrolment& old, const std::string& new_id);
+bool has_forked(const Record& record);
 
 }  // namespace wharf::cluster

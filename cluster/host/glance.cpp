@@ -10,6 +10,10 @@
 
 namespace wharf::cluster {
 
+std::string spelled_id(uint64_t database_id) {
+  return concat(std::hex, std::setfill('0'), std::setw(16), database_id);
+}
+
 bool has_database_at(const std::filesystem::path& path) {
   const std::optional<platform::File> file =
       platform::File::open(platform::resolve_path(path.string()), platform::Access::read);
@@ -25,7 +29,7 @@ Glance glance_at(Database& database) {
           .confirms_alone = !has_quorum_file && node.settings.has(NodeSettings::confirms_alone),
           .by_quorum = has_quorum_file || node.settings.has(NodeSettings::by_quorum),
           .is_half_copied = node.settings.has(NodeSettings::copying),
-          .database = concat(std::hex, std::setfill('0'), std::setw(16), region.header().database_id),
+          .database = spelled_id(region.header().database_id),
           .epoch = node.settings.is_rewriting() ? 0 : node.epoch,
           .commit = confirmed(region).commit,
           .stored = node.settings.has(NodeSettings::copying) ? 0 : region->log.indexed.point().commit};

@@ -19,6 +19,8 @@ struct Glance {
   uint64_t stored = 0;  // the last commit, confirmed or not, which is of that epoch
 };
 
+std::string spelled_id(uint64_t database_id);
+
 // An empty file is none. An open that is refused may leave one.
 bool has_database_at(const std::filesystem::path& path);
 

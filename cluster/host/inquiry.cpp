@@ -8,6 +8,7 @@ namespace wharf::cluster {
 namespace {
 
 constexpr Time greeting_wait_max = std::chrono::seconds(1);
+constexpr Time promotion_wait_max = std::chrono::seconds(5);  // since a host that is missed may cost a fork
 
 bool may_have_record(const EtcdOptions& etcd, const RelayOptions& options) try {
   return Etcd(etcd, options.database).find().has_value();
@@ -16,7 +17,7 @@ bool may_have_record(const EtcdOptions& etcd, const RelayOptions& options) try {
   return true;
 }
 
-enum class Purpose { find_quorum, find_twin, found_quorum };
+enum class Purpose { find_quorum, find_twin, found_quorum, promote };
 
 std::optional<Greeting> greet(const RelayOptions& options, const std::string& address, Purpose purpose) {
   std::signal(SIGPIPE, SIG_IGN);
@@ -29,8 +30,8 @@ std::optional<Greeting> greet(const RelayOptions& options, const std::string& ad
   Dialer dialer;
   std::optional<Connection> connection;
   std::string failure = "it did not greet in time";
-  for (Time end = steady_now() + greeting_wait_max; steady_now() < end;
-       std::this_thread::sleep_for(options.settings.tick())) {
+  for (Time end = steady_now() + (purpose == Purpose::promote ? promotion_wait_max : greeting_wait_max);
+       steady_now() < end; std::this_thread::sleep_for(options.settings.tick())) {
     try {
       if (connection) {
         if (auto theirs = connection->greet()) return theirs;
@@ -41,6 +42,9 @@ std::optional<Greeting> greet(const RelayOptions& options, const std::string& ad
       return Greeting{.from = options.name};
     } catch (const Refused& refused) {
       failure = refused.what();
+      if (purpose == Purpose::promote && dynamic_cast<const OtherVersion*>(&refused) != nullptr)
+        throw Refused("a host of another release is still there, at " + address + "; upgrade it first");
+      end = std::min(end, steady_now() + greeting_wait_max);
       // Commits wait meanwhile, and most hosts of a new cluster are not up yet.
       if (purpose == Purpose::found_quorum) end = std::min(end, steady_now() + options.settings.heartbeat);
       if (purpose == Purpose::find_twin && failure.starts_with(lacks_the_key))
@@ -75,6 +79,10 @@ bool shows_quorum(const RelayOptions& options, const Greeting& greeting) {
 bool finds_twin(const RelayOptions& options, const std::string& address) {
   const std::optional<Greeting> theirs = greet(options, address, Purpose::find_twin);
   return theirs && theirs->from == options.name && !theirs->etcd.empty();
+}
+
+std::optional<Greeting> greet_before_promotion(const RelayOptions& options, const std::string& address) {
+  return greet(options, address, Purpose::promote);
 }
 
 void check_no_peer_has_a_quorum(const RelayOptions& options) {

@@ -17,6 +17,8 @@ bool finds_quorum(const RelayOptions& options);
 void check_no_peer_has_a_quorum(const RelayOptions& options);
 // Whether a relay with this one's name answers at another address. Throws Refused if one there has another key.
 bool finds_twin(const RelayOptions& options, const std::string& address);
+// None if it does not answer. Throws Refused if it is of another release, and so cannot say whether it has a primary.
+std::optional<Greeting> greet_before_promotion(const RelayOptions& options, const std::string& address);
 std::string is_in_unlisted_quorum(const Name& peer);  // for the operator
 
 }  // namespace wharf::cluster

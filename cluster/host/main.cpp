@@ -10,6 +10,7 @@
 #include "formats/bytes.h"
 #include "host/archive_commands.h"
 #include "host/commands.h"
+#include "host/fork.h"
 #include "host/glance.h"
 #include "host/service.h"
 #include "host/while_primary.h"
@@ -230,8 +231,9 @@ void add_relay_options(CLI::App& app) {
     options.relay.log = log_line;
     options.engine.sets_log_keep = true;
     options.engine.handle.interrupted = cli::stop_requested;
+    const auto serve = [&] { archives->empty() ? Service(options).run() : run_both(options, archiving); };
     outlast_disk_trouble(Home(options.database),
-                         [&] { archives->empty() ? Service(options).run() : run_both(options, archiving); });
+                         [&] { outlast_forks(options.database, cli::stop_requested, serve); });
   });
 }
 

@@ -5,6 +5,8 @@
 #include "base/scope_exit.h"
 #include "files/quorum_file.h"
 #include "host/capacity.h"
+#include "host/forced_promotion.h"
+#include "host/fork.h"
 #include "host/glance.h"
 #include "host/inquiry.h"
 #include "host/rights.h"
@@ -157,6 +159,7 @@ void Service::enrol_if_due(Time now) {
   if (!enrolment_ || enrolment_->database.empty() || now < enrol_at_) return;
   const ScopeExit wait([&]() noexcept { enrol_at_ = steady_now() + enrol_gap; });
   if (const std::optional<StoredRecord> stored = enrolment_->client().find()) {
+    has_forked_elsewhere_ = has_forked(stored->record);
     const std::optional<std::string> other = other_address(stored->record, options_.relay);
     if (other && finds_twin(options_for_database(options_.relay, enrolment_->database), *other))
       throw Refused(concat("the relay at ", *other, " already has the name '", options_.relay.name,
@@ -309,6 +312,8 @@ HostReport Service::report() {
   report.name = options_.relay.name;
   report.address = options_.relay.address;
   report.quorum = enrolment_.has_value();
+  if (relay_.record() != nullptr ? has_forked(*relay_.record()) : has_forked_elsewhere_)
+    report.primary.state = "parted";
   observer_.list_weaknesses(observer_.condition(mode_, probe_.failure()), report);
   if (!last_trouble_.empty() && steady_now() - trouble_at_ < trouble_lasts)
     report.problems.push_back(last_trouble_);
@@ -350,7 +355,12 @@ std::string Service::answer(const std::string& request, bool is_trusted) try {
   const std::string argument = request.substr(std::min(verb.size() + 1, request.size()));
   if (verb != order::demote && verb != order::remove && relay_.meets_other_version())
     throw Refused("a host of another release is still there, and may be the primary; upgrade it first");
-  if (request == order::may_seize) return {order::done};
+  if (request == order::peers) return order::done + describe_peers(relay_);
+  if (request == order::step_aside) {
+    options_.relay.log("the relay steps aside while `wharf cluster promote` gives the database a new id");
+    failure_ = std::make_exception_ptr(StepsAside());
+    return {order::done};
+  }
   if (relay_.record() != nullptr || engine_.has_quorum())
     throw Refused("etcd elects this cluster's primary; use `wharf cluster switch`");
   if (verb == order::demote) return order::done + demote(argument);

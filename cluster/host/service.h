@@ -65,6 +65,7 @@ class Service {
   std::exception_ptr failure_;            // of the thread that watches the engine
   bool has_claimed_name_ = false;
   Time enrol_at_{};
+  bool has_forked_elsewhere_ = false;  // as etcd says
   Time mark_at_{};
   bool has_marked_epoch_ = false;
   std::string last_trouble_;
@@ -75,7 +76,8 @@ class Service {
 namespace order {
 inline constexpr const char* status = "status";
 inline constexpr const char* promote = "promote";
-inline constexpr const char* may_seize = "may-seize";  // before a quorum's promotion
+inline constexpr const char* peers = "peers";  // these two are for host/forced_promotion.h
+inline constexpr const char* step_aside = "step-aside";
 inline constexpr const char* take_over = "take-over";  // a promotion that must lose nothing
 inline constexpr const char* demote = "demote";        // with a space and the successor, if there is one
 inline constexpr const char* remove = "remove";        // with a space and the host

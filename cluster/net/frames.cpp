@@ -22,7 +22,7 @@ template <class Value>
 auto fields(Value& v) {
   if constexpr (Is<Value, Greeting>)
     return std::tie(v.version, v.database, v.page_format, v.from, v.to, v.address, v.standing, v.etcd,
-                    v.message_kinds);
+                    v.has_primary, v.last_epoch, v.message_kinds);
   if constexpr (Is<Value, Standing>) return std::tie(v.leads, v.is_open, v.is_sure, v.epoch, v.number);
   if constexpr (Is<Value, Point>) return std::tie(v.epoch, v.number, v.digest);
   if constexpr (Is<Value, Commit>) return std::tie(v.point, v.bytes);

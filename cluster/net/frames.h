@@ -27,10 +27,12 @@ struct Greeting {
   std::string database;                 // its id; empty from a host that awaits its first copy
   std::string page_format;              // whatever two engines must share to use each other's commits
   Name from;
-  Name to;              // empty from the end that accepted
-  std::string address;  // at which others reach it
-  Standing standing{};  // all zeros if etcd elects the primary
-  std::string etcd;     // its URLs, with commas between them, if that elects the primary instead
+  Name to;                   // empty from the end that accepted
+  std::string address;       // at which others reach it
+  Standing standing{};       // all zeros if etcd elects the primary
+  std::string etcd;          // its URLs, with commas between them, if that elects the primary instead
+  bool has_primary = false;  // it leads a quorum, or has lately heard a host that does
+  uint64_t last_epoch = 0;   // of its log; 0 if it has none
   uint64_t message_kinds = std::variant_size_v<Message>;
 
   bool operator==(const Greeting&) const = default;

@@ -266,7 +266,9 @@ void Relay::add_link(Descriptor socket, const Name& peer, const std::string& add
                     .from = options_.name,
                     .to = peer,
                     .address = options_.address,
-                    .standing = standing()};
+                    .standing = standing(),
+                    .has_primary = elected_ && elected_->has_primary(steady_now()),
+                    .last_epoch = engine_.last().epoch};
   for (const std::string& url : options_.etcd.endpoints)
     greeting.etcd += (greeting.etcd.empty() ? "" : ",") + url;
   const auto connection = std::make_shared<SharedConnection>(tls_, std::move(socket), greeting);

@@ -95,6 +95,13 @@ Status Node::status() const {
   return status;
 }
 
+bool Node::has_primary(Time now) const {
+  const auto hears = [&](const std::optional<Follower>& follower) {
+    return follower && now - follower->heard_at() < settings_.link_timeout;
+  };
+  return session_.leader || hears(session_.follower) || hears(session_.spare_follower);
+}
+
 Names Node::peers_to_dial() const {
   Names names;
   const auto& members = record().members;

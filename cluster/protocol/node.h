@@ -25,6 +25,7 @@ class Node final : public LinkedNode {
   void take_hints(Hints hints) { hints_ = std::move(hints); }
 
   Status status() const override;
+  bool has_primary(Time now) const;  // it is that, or has lately heard it or its spare
   // The missing links that are this host's to make: those to the members whose names come after its own.
   Names peers_to_dial() const;
   // Whether it has a link on which that peer has shown its newest session.

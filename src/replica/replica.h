@@ -128,7 +128,7 @@ class Replica {
   // How many bytes of commits the log keeps after checkpoints have passed them. The files remember it. It starts at 0,
   // and a full disk takes these first.
   void set_log_keep_bytes(uint64_t bytes);
-  // The log after that commit is kept as well, whatever its size, until the next call or this handle's end.
+  // The log after that commit is kept as well, up to the size of the database, until the next call or this handle's end.
   void hold_log_after(std::optional<CommitNumber> number);
 
   // A reader that wants the latest state takes the next ticket, from 1. This is the last one taken.

@@ -1,9 +1,12 @@
-// A quorum that has lost most of its hosts for good.
+// A quorum that has lost most of its hosts for good, or etcd's data.
 #include <gtest/gtest.h>
 
 #include "base/fail.h"
 #include "etcd_server.h"
 #include "fleet.h"
+#include "host/glance.h"
+#include "net/tls.h"
+#include "wharf/operations.h"
 
 namespace wharf::cluster::test {
 namespace {
@@ -32,6 +35,136 @@ TEST(ForcedQuorum, ItsOpenHandlesCommitAndReadAgainOnceANewHostHasJoined) {
   });
   for (Database* database : {&survivor, &newcomer})
     EXPECT_EQ(database->snapshot().table_names(), (Words{"first", "second"}));
+}
+
+namespace fs = std::filesystem;
+
+// The timeouts are so long that load causes no election.
+class LostEtcd : public testing::Test {
+ protected:
+  LostEtcd() {
+    create_small(a_.path()).table("first");
+    a_.expect_command({"init", "--key-out", key_, "--etcd", etcd_.options().endpoints.front()}, 0, "");
+    for (Site* host : {&a_, &b_, &c_}) {
+      host->relay_options = {"--join", a_.address() + "," + b_.address() + "," + c_.address(),
+                             "--failover-after", "3600"};
+      host->start();
+    }
+    for (Site* host : {&a_, &b_, &c_}) host->await_status(0, "voters    a, b, c");
+    a_.expect_command({"switch", "--to", "a"}, 0, "");
+    for (Site* host : {&a_, &b_, &c_}) host->await_status(0, "voters    a, b, c");
+    old_id_ = id_of(a_);
+    Etcd(etcd_.options(), old_id_).remove();
+  }
+
+  static std::string id_of(const Site& host) { return glance_at(host.path()).database; }
+  static Words tables_of(const Site& host) { return host.open().snapshot().table_names(); }
+
+  // With another key it reaches nobody.
+  void restart_c_cut_off() {
+    c_.stop();
+    create_key_file(directory_.file("other-key"));
+    c_.use_key(directory_.file("other-key"));
+    c_.start();
+    c_.await_status(1, "etcd has not listed this host");
+  }
+
+  EtcdServer etcd_;
+  wharf::test::TempDir directory_;
+  std::string key_ = directory_.file("key");
+  Site a_{"a", key_};
+  Site b_{"b", key_};
+  Site c_{"c", key_};
+  std::string old_id_;
+};
+
+TEST_F(LostEtcd, NobodyIsPromotedWhileItReachesAVoterThatConfirms) {
+  c_.stop();
+  c_.start();
+  c_.await_status(1, "etcd has not listed this host");
+  for (Site* host : {&c_, &a_}) host->expect_command({"promote", "--accept-loss"}, 2, "still has a primary");
+  EXPECT_FALSE(Etcd(etcd_.options(), old_id_).find());
+  a_.open().table("second");
+}
+
+TEST_F(LostEtcd, TheDatabaseKeepsItsIdIfEveryOtherVoterHasStopped) {
+  for (Site* host : {&b_, &c_}) {
+    host->stop();
+    host->start();
+    host->await_status(1, "etcd has not listed this host");
+  }
+  a_.expect_command({"promote", "--accept-loss"}, 0, "It is the primary");
+  for (Site* host : {&a_, &b_, &c_}) host->await_status(0, "voters    a, b, c");
+  EXPECT_EQ(id_of(a_), old_id_);
+}
+
+TEST_F(LostEtcd, AHostThatIsCutOffForksAndTheTwoAreNeverMixed) {
+  const std::string full = directory_.file("full"), increment = directory_.file("increment");
+  Database old = a_.open();
+  const BackupInfo before = backup(old, fs::path(full));
+  restart_c_cut_off();
+  const Ticket ticket =
+      old.update_deferred([](Transaction& writes) { writes.create_table("only in the old one"); });
+  old.wait(ticket);
+  {
+    const Database in_use = Database::open(c_.path(), {.local_reads = true});
+    c_.expect_command({"promote", "--accept-loss"}, 4, "Stop every program");
+    EXPECT_EQ(id_of(c_), old_id_);
+  }
+  c_.await_status(1, "etcd has not listed this host");
+  c_.expect_command({"promote", "--accept-loss"}, 0, "It is the primary");
+  EXPECT_NE(id_of(c_), old_id_);
+  EXPECT_EQ(tables_of(c_), Words{"first"});
+
+  c_.stop();
+  c_.use_key(key_);
+  c_.start();
+  for (Site* host : {&a_, &b_}) host->await_status(1, "parted");
+  a_.stop();
+  a_.start();
+  a_.await_status(1, "has the new id " + id_of(c_));
+  b_.stop();
+  b_.remove_database();
+  fs::remove_all(b_.home());
+  b_.start();
+  c_.await_status(1, "voters    b, c");
+  EXPECT_EQ(tables_of(b_), Words{"first"});
+
+  Database fork = c_.open();
+  fork.table("only in the fork");
+  EXPECT_THROW(fork.wait(ticket), Error);
+  BackupOptions options;
+  options.since = before.next_since;
+  EXPECT_THROW((backup(fork, fs::path(increment), options), verify_backups({full, increment})), Error);
+}
+
+TEST_F(LostEtcd, AForkHasTheCommitsThatWereStoredAndNotKnownToBeConfirmed) {
+  for (Site* host : {&b_, &c_}) host->kill();
+  await("a commit in doubt", [&] {
+    const auto write = [&] {
+      Database::open(a_.path(), {.timeout = std::chrono::seconds(1)}).update([](Transaction& writes) {
+        writes.create_table("tail");
+      });
+    };
+    return caught(write, Errc::outcome_unknown, Errc::busy).value().code() == Errc::outcome_unknown;
+  });
+  a_.expect_command({"promote", "--accept-loss"}, 0, "has the new id");
+  EXPECT_EQ(tables_of(a_), (Words{"first", "tail"}));
+}
+
+TEST_F(LostEtcd, AForkThatWasCutShortAnswersNobodyUntilItIsFinished) {
+  {
+    Database old = c_.open();
+    backup(old, fs::path(c_.home()) / "fork-backup");
+  }
+  c_.stop();
+  restore({fs::path(c_.home()) / "fork-backup"}, c_.path(), {.replace = true});
+  EXPECT_THROW(c_.open(), Error);
+  EXPECT_EQ(run({WHARF_COMMAND, "cluster", "promote", c_.path(), "--accept-loss", "--timeout", "0.1"}).status,
+            0);
+  c_.start();
+  c_.await_status(1, "this host is the only voter");
+  EXPECT_EQ(tables_of(c_), Words{"first"});
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <fstream>
 #include <iostream>
 #include <sstream>
+#include <thread>
 
 #include "sim/checker.h"
 
@@ -137,6 +138,7 @@ void Server::serve() {
   Clients clients(engine, ledger_, *progress);
   for (;;) {
     relay.turn();
+    while (progress->is_held) std::this_thread::sleep_for(1ms);
     progress->role = relay.node().status().role;
     progress->sure = relay.node().status().sure;
     clients.take_answers();

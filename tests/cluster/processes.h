@@ -24,6 +24,7 @@ class Server {
   struct Progress {
     std::atomic<Role> role;
     std::atomic<bool> sure;
+    std::atomic<bool> is_held;           // the test holds up its loop, as slow work would
     std::atomic<uint64_t> acknowledged;  // the last commit that this process ordered and saw confirmed
     std::atomic<uint64_t> read;          // the last commit that a fresh read has seen
   };

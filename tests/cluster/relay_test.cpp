@@ -1,4 +1,6 @@
 // A wrong answer ends the process that got it, which the next wait reports (processes.h).
+#include <thread>
+
 #include "processes.h"
 #include "refusals.h"
 #include "stand_in.h"
@@ -41,6 +43,24 @@ TEST(Relay, APausedPrimaryWakesAsAStandby) {
   EXPECT_NE(cluster.await_primary(), name);
   cluster.servers.at(name).resume();
   cluster.await_progress(all());
+}
+
+TEST(Relay, ALoopThatIsHeldUpForLongerThanALinksTimeoutKeepsItsLinks) {
+  constexpr std::chrono::seconds link_timeout{8};  // which no load explains
+  Processes cluster;
+  for (auto& [name, server] : cluster.servers) server.kill();
+  for (auto& [name, server] : cluster.servers) {
+    server.options.settings.link_timeout = link_timeout;
+    server.start();
+  }
+  cluster.await_progress(all());
+  const uint64_t sessions = cluster.etcd().read().record.sessions;
+  Server& held = cluster.servers.at(*all_but(cluster.await_primary()).begin());
+  held.progress->is_held = true;
+  std::this_thread::sleep_for(link_timeout + std::chrono::seconds(1));
+  held.progress->is_held = false;
+  cluster.await_progress(all());
+  EXPECT_EQ(cluster.etcd().read().record.sessions, sessions);
 }
 
 TEST(Relay, CommitsAndFreshReadsNeedNoEtcdAndEverythingSurvivesAnOutage) {

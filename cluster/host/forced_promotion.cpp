@@ -1,0 +1,159 @@
+#include "host/forced_promotion.h"
+
+#include <future>
+#include <nlohmann/json.hpp>
+
+#include "host/fork.h"
+#include "host/glance.h"
+#include "host/inquiry.h"
+#include "host/service.h"
+#include "net/record_json.h"
+
+namespace wharf::cluster {
+namespace {
+
+constexpr Time election_wait = std::chrono::seconds(3);
+
+struct Peers {
+  std::string key_file;
+  std::set<std::string> addresses;
+  std::optional<Record> record;  // the last that the relay was given
+};
+
+std::string order_relay(const Target& target, const char* request) {
+  const DeskAnswer answer = ask_relay(Home(target.database), request, target.timeout);
+  if (!answer.text) fail(Errc::busy, target.database.string(), "its relay did not answer; try again");
+  return text_of_answer(*answer.text);
+}
+
+Peers ask_for_peers(const Target& target) {
+  const auto json = nlohmann::json::parse(order_relay(target, order::peers));
+  Peers peers{json.at("key_file"), json.at("addresses"), {}};
+  if (json.contains("record")) peers.record = decode_record(json.at("record").get<std::string>());
+  return peers;
+}
+
+// By name.
+std::map<Name, Greeting> greet_peers(const Peers& peers, const Enrolment& enrolment) {
+  const RelayOptions options{.name = enrolment.name,
+                             .address = enrolment.address,
+                             .database = enrolment.database,
+                             .page_format = page_format(),
+                             .key_file = peers.key_file,
+                             .log = [](const std::string& /*line*/) {}};
+  std::vector<std::future<std::optional<Greeting>>> answers;
+  answers.reserve(peers.addresses.size());
+  for (const std::string& address : peers.addresses)
+    answers.push_back(std::async(std::launch::async, greet_before_promotion, options, address));
+  std::map<Name, Greeting> greetings;
+  for (auto& answer : answers) {
+    const std::optional<Greeting> theirs = answer.get();
+    if (theirs && theirs->from != enrolment.name) greetings[theirs->from] = *theirs;
+  }
+  return greetings;
+}
+
+void check_none_has_a_primary(const std::map<Name, Greeting>& greetings) {
+  for (const auto& [name, greeting] : greetings) {
+    if (greeting.has_primary)
+      throw Refused("'" + name +
+                    "' still has a primary, and may be confirming commits. Stop or restart the other hosts' "
+                    "relays first");
+  }
+}
+
+// Voters change only in an epoch whose first commit one of the old voters has.
+bool have_all_stopped(const Record& record, const Name& self, const std::map<Name, Greeting>& greetings) {
+  return std::ranges::all_of(record.voters, [&](const Name& voter) {
+    const auto found = greetings.find(voter);
+    if (found == greetings.end()) return voter == self;
+    return found->second.last_epoch != 0 && found->second.last_epoch <= record.opened.epoch;
+  });
+}
+
+bool has_lost_data(Etcd& etcd, const Peers& peers, const std::map<Name, Greeting>& greetings,
+                   uint64_t own_epoch) {
+  const std::optional<StoredRecord> stored = etcd.find();
+  if (!stored) return true;
+  const Record& found = stored->record;
+  const auto is_ahead = [&](const auto& each) { return each.second.last_epoch > found.epoch; };
+  return own_epoch > found.epoch || std::ranges::any_of(greetings, is_ahead) ||
+         (peers.record && (peers.record->epoch > found.epoch || peers.record->sessions > found.sessions));
+}
+
+// This host may only be cut off from the others. If they can elect a primary, etcd shows it.
+void check_nobody_is_elected(const Target& target, Etcd& etcd) {
+  const auto elects = [](const Record& record) {
+    return !record.primary.empty() || !record.winners().empty();
+  };
+  etcd.update([&](Record& record) {
+    if (elects(record)) record.raise_epoch();
+  });
+  if (await_record({target.database, election_wait}, etcd, elects))
+    throw Refused("the cluster can still elect a primary, and lose nothing; use `wharf cluster switch`");
+}
+
+void check_may_lead(const Target& target) {
+  const HostReport report = report_on(target, 0);
+  if (report.relay != "running")
+    throw Refused("this host's relay must be running, so that it can tell whether there is still a primary");
+  if (report.primary.state != "away" && report.primary.state != "parted" && report.role != "primary")
+    throw Refused("the primary '" + report.primary.name + "' is still there; use `wharf cluster switch`");
+  if (!has_database_at(target.database) || glance_at_member(target.database).is_half_copied)
+    fail(Errc::invalid_argument, target.database.string(),
+         "has no whole copy, so it cannot become the primary");
+}
+
+std::string await_office(const Target& target, const Enrolment& enrolment) {
+  Etcd etcd = enrolment.client();
+  if (!await_record(target, etcd, [&](const Record& record) { return is_led_by(record, enrolment.name); }))
+    return "This host is the cluster's only member now. Start its relay anew to make it the primary.";
+  return "This host is the cluster's only member now. It is the primary, and takes commits once a second "
+         "host "
+         "has joined, or after `wharf cluster leave`.";
+}
+
+std::string announce_fork(const Target& target, const Enrolment& forked) {
+  return await_office(target, forked) + " Since etcd had lost its data, the database has the new id " +
+         forked.database + ". Give each other host an empty folder, and take a new full backup.";
+}
+
+}  // namespace
+
+std::string describe_peers(const Relay& relay) {
+  const RelayOptions& options = relay.options();
+  std::set<std::string> addresses(options.join.begin(), options.join.end());
+  nlohmann::json json{{"key_file", std::filesystem::absolute(options.key_file).string()}};
+  if (const Record* record = relay.record(); record != nullptr && !record->members.empty()) {
+    for (const auto& [name, member] : record->members) addresses.insert(member.address);
+    json["record"] = encode_record(*record);
+  }
+  addresses.erase(options.address);
+  json["addresses"] = addresses;
+  return json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
+std::string force_promotion(const Target& target, const Enrolment& enrolment) {
+  if (const std::optional<Enrolment> forked = finish_interrupted_fork(target.database, enrolment))
+    return announce_fork(target, *forked);
+  check_may_lead(target);
+  const Peers peers = ask_for_peers(target);
+  const uint64_t own_epoch = glance_at_member(target.database).epoch;
+  Etcd etcd = enrolment.client();
+  std::map<Name, Greeting> greetings = greet_peers(peers, enrolment);
+  const bool is_lost = has_lost_data(etcd, peers, greetings, own_epoch);
+  if (!is_lost) {
+    check_nobody_is_elected(target, etcd);
+    greetings = greet_peers(peers, enrolment);  // only those that are cut off from etcd have a primary now
+  }
+  check_none_has_a_primary(greetings);
+  if (is_lost && !(peers.record && have_all_stopped(*peers.record, enrolment.name, greetings))) {
+    etcd.check_takes_changes();
+    return announce_fork(
+        target, fork_database(target.database, enrolment, [&] { order_relay(target, order::step_aside); }));
+  }
+  seize(enrolment, own_epoch, peers.record.value_or(Record()));
+  return await_office(target, enrolment) + " Restart any other relay that does not join by itself.";
+}
+
+}  // namespace wharf::cluster
