@@ -353,7 +353,7 @@ std::string Service::answer(const std::string& request, bool is_trusted) try {
   if (!is_trusted) throw Refused("only root and the relay's own user may change its role");
   const std::string verb = request.substr(0, request.find(' '));
   const std::string argument = request.substr(std::min(verb.size() + 1, request.size()));
-  if (verb != order::demote && verb != order::remove && relay_.meets_other_version())
+  if (verb != order::demote && relay_.meets_other_version())
     throw Refused("a host of another release is still there, and may be the primary; upgrade it first");
   if (request == order::peers) return order::done + describe_peers(relay_);
   if (request == order::step_aside) {

@@ -241,8 +241,10 @@ std::vector<std::string> HostMachine::problems(const HostState& state, Time now)
 std::optional<HostList> HostMachine::admit(const HostState& state, const Name& standby) {
   HostList list = hosts_of(state);
   if (!state.leads || !state.is_open) {
-    if (list.is_stored() && list.has_member(standby)) return std::nullopt;
-    throw Refused("the primary has stepped down, and lists no new standby");
+    // A host that follows counts as sure again, and this one may have been replaced since it stepped down.
+    if (list.is_stored() && list.has_member(standby) && by_name_.at(standby).standing.is_sure)
+      return std::nullopt;
+    throw Refused("the primary has stepped down, and takes no new standby");
   }
   list = brought_up_to_date(state, std::move(list));
   const std::string& address = by_name_.at(standby).address;

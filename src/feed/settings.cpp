@@ -2,6 +2,7 @@
 
 #include "base/record_tables.h"
 #include "tree/catalog_rows.h"
+#include "tree/host_list_room.h"
 #include "tree/tables.h"
 
 namespace wharf::feed {
@@ -9,6 +10,8 @@ namespace {
 
 using tree::RootRecord;
 using tree::catalog_rows::Fields;
+
+static_assert(Settings::offset + sizeof(Settings) <= tree::host_list_offset);
 
 constexpr auto detail_max = static_cast<uint8_t>(FeedDetail::old_values);
 

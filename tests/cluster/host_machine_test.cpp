@@ -63,6 +63,15 @@ TEST_F(HostMachineTest, AHostThatWasCalledLostIsAwaitedAgainOnceTheListHasChange
   EXPECT_FALSE(machine_.step(state_, now_).has_passed_roll_call);
 }
 
+TEST_F(HostMachineTest, AHostThatSendsItsLastCommitsTakesNoStandbyThatHasLostItsDisk) {
+  state_.leads = false;
+  state_.is_open = true;
+  (void)hear_b({.is_sure = true, .epoch = 50});
+  EXPECT_FALSE(machine_.admit(state_, "b"));
+  (void)hear_b({});
+  EXPECT_THROW(machine_.admit(state_, "b"), Refused);
+}
+
 // Every later release must read these bytes.
 TEST(HostList, IsReadAsItWasStoredAndOnlyInItsEpoch) {
   const std::string bytes = "\1\x32\0\0\0\0\0\0\0\3\0\0\0\1\x0A\0\0\0\0\0\0\0\2\0\2\1a\3a:1\4\0\3b:1"s;

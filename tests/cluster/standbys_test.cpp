@@ -813,6 +813,32 @@ TEST_F(Standbys, ACloneWithTheSameNameAndAddressIsRefused) {
   EXPECT_NE(a_.times_logged("already has the name"), 0U);
 }
 
+TEST_F(Standbys, APrimaryWhoseDiskIsFullListsAndRemovesThemForGood) {
+  Site full("full", key_);
+  const fs::path folder = fs::path(full.path()).parent_path();
+  if (unshare(CLONE_NEWNS) != 0 || mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) != 0 ||
+      mount("none", folder.c_str(), "tmpfs", 0, "size=200m,mode=700") != 0)
+    GTEST_SKIP() << "this needs the right to mount";
+  const ScopeExit unmount([&]() noexcept { umount2(folder.c_str(), MNT_DETACH); });
+  Database::open(full.path()).table("rows");
+  full.expect_command({"init", "--lagging"}, 0, "");
+  full.start();
+  ASSERT_EQ(error_of_a_write(full), std::nullopt);
+  full.await_status(1, "there is no standby");
+  for (std::ofstream filler(folder / "filler"); filler;) filler << std::string(1 << 16, 'x');
+  for (Site* host : {&b_, &c_}) {
+    host->relay_options = {"--join", full.address()};
+    host->start();
+    host->await_log(copied);
+    host->kill();
+  }
+  await("a removal", [&] { return full.command({"remove", "c"}).status == 0; });
+  full.kill();
+  fs::remove(folder / "filler");
+  full.start();
+  full.await_status(1, "it waits for b.");
+}
+
 TEST_F(Standbys, TheKeptLogGivesWayToACopy) {
   const fs::path folder = fs::path(b_.path()).parent_path();
   if (unshare(CLONE_NEWNS) != 0 || mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) != 0 ||

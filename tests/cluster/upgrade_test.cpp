@@ -128,6 +128,7 @@ TEST_P(HostByHost, NoHostIsPromotedBesideARelayOfAnotherRelease) {
   b.start();
   b.await_log("it speaks version 2 of the protocol, and this node speaks 3; stop every relay");
   b.expect_command({"promote", "--accept-loss"}, 2, "another release");
+  if (!has_etcd) b.expect_command({"remove", "a"}, 2, "another release");
 }
 
 INSTANTIATE_TEST_SUITE_P(Upgrade, HostByHost, testing::Bool());

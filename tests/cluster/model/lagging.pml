@@ -16,6 +16,7 @@
 #define LOWER_EPOCH_COUNTS 8     /* even one that this host is not known to have replaced */
 #define SUCCESSOR_NAMED_FIRST 9  /* before the writers stop */
 #define OLD_FOLDER_LEADS 10      /* it is promoted, though its list may lack hosts and there is no --join */
+#define DEMOTED_SERVES_ANY 11    /* as it sends its last commits, and so makes an emptied standby sure again */
 
 #define N 3
 #define NOBODY N
@@ -95,7 +96,7 @@ inline with_peer(p, s) {
   :: leads[p] && open[p] && HAS(db[p].joining, s) && db[third(p, s)].epoch == db[p].epoch &&
      HAS(db[third(p, s)].listed, s) -> db[p].joining = db[p].joining & ~BIT(s); change(p)
   /* A standby catches up, also with a primary that has just stepped down for it. */
-  :: (serves(p) || (open[p] && db[p].successor == s)) && !leads[s] && (HAS(db[p].listed, s) || BUG == LISTED_LATE) &&
+  :: (serves(p) || (open[p] && db[p].successor == s && (sure(s) || BUG == DEMOTED_SERVES_ANY))) && !leads[s] && (HAS(db[p].listed, s) || BUG == LISTED_LATE) &&
      (db[s].epoch == 0 || behind(s, p)) ->
        copy(db[s], db[p]); mark[s] = db[s].version; shut(s)
   /* The roll call. */

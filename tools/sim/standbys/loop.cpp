@@ -82,6 +82,7 @@ void Loop::receive(Participant& node, const Network::Arrival& arrival) {
 }
 
 cluster::Standing Loop::standing(const Participant& node) const {
+  INVARIANT(host != nullptr);
   cluster::Standing own = host->standing();
   own.leads = dynamic_cast<const cluster::FixedNode&>(node).leads();
   return own;
@@ -89,6 +90,7 @@ cluster::Standing Loop::standing(const Participant& node) const {
 
 // A question may have been long on its way, so it never counts as a fresh answer.
 void Loop::hear(const Participant& node, size_t from, const Network::Greeting& greeting) {
+  INVARIANT(host != nullptr);
   const Name& name = host_names[from];
   if (greeting.is_reply) return host->hear({name, name, name, greeting.standing, false, greeting.asked_at});
   if (greeting.standing.leads) host->hear({name, name, "", greeting.standing, false, cluster::Time::min()});

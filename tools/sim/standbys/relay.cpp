@@ -10,6 +10,7 @@ namespace {
 using cluster::RealEngine;
 
 constexpr Nanos tend_gap = 5 * millisecond;
+constexpr Nanos drain_max = second;
 
 cluster::EngineOptions engine_options(const Cluster& cluster) {
   const Plan& plan = cluster.world.plan;
@@ -160,11 +161,15 @@ class Relay {
 
   void tend_lagging() {
     cluster::LaggingHost& lagging = lagging_.value();
+    const Nanos start = world_.now();
     const Call call(world_);
     try {
       lagging.tend(node_->status(), loop_.now());
     } catch (const Error& error) {
       call.require_excuse(error);
+    } catch (const cluster::Refused& refused) {
+      call.require_excuse(
+          Error(world_.injector.disk_full_since(start) ? Errc::no_space : Errc::io, refused.what()));
     }
     const uint64_t promoted_epoch = cluster_.promoted_epoch;
     host_.standing = loop_.standing(*node_);
@@ -199,6 +204,11 @@ class Relay {
         return;  // it does not follow yet
       }
       successor_ = heir;
+      drain_until_ = world_.now() + drain_max;
+    }
+    if (world_.now() > drain_until_) {  // so it is promoted again
+      successor_.reset();
+      return engine_.stop_leading();
     }
     const CommitNumber end = engine_.stream_end();
     if (cluster_.hosts[*successor_].confirmed.number < end || !cluster_.hosts[*successor_].may_be_promoted)
@@ -221,6 +231,7 @@ class Relay {
   Nanos tend_at_ = 0;
   cluster::Point checked_;           // the newest confirmed commit that this host was seen to hold
   std::optional<size_t> successor_;  // for which this host has stepped down
+  Nanos drain_until_ = 0;
   bool has_marked_epoch_ = false;
   Loop loop_{cluster_, host_.index, host_.links, engine_};
 };
