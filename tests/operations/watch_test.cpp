@@ -194,10 +194,10 @@ TEST_F(WatchOfASpare, MissesNoRollbackOfAFileThatWasClosedOrCrashed) {
 
 // Another history's positions lie anywhere among this one's, or between its generations.
 TEST_F(Watch, VouchesOnlyForPositionsThatItsLogHas) {
-  const Position before = position();
-  std::set<Position> own{before};
-  for (uint64_t row = 0; row < 5; ++row) own.insert(set(key_of(row), patterned(100, row)));
-  const Range keys = Range::prefix("never written");
+  load(numbered_rows(2000, 100));
+  std::set<Position> own;
+  for (uint64_t row = 0; row < 5; ++row) own.insert(set(key_of(row), patterned(100, row + 1)));
+  const Range keys = Range::prefix(key_of(1900));
   for (const Position seen : own) EXPECT_EQ(look(keys, seen).kind, Kind::none);
   for (const Position seen : own) {
     if (seen == *own.rbegin()) continue;

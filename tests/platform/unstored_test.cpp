@@ -106,6 +106,35 @@ TEST_P(UnstoredCopy, IsStoredThoughAnotherProgramHeardOfTheFailure) {
 
 INSTANTIATE_TEST_SUITE_P(InPlace, UnstoredCopy, testing::Bool());
 
+// Its label fits, since it has the same birthmark and tag.
+TEST_F(Unstored, ACopyThatIsPutBackUnchangedIsStored) {
+  expect_rows_kept_after([&](const LoopDisk& disk) {
+    const std::string saved = dir_.file("saved");
+    put_rows(Database::open(path_), "t", rows_);
+    ASSERT_EQ(std::system(
+                  concat("cp -a ", path_, " ", saved, " && sleep 0.05 && cp -a ", saved, " ", path_).c_str()),
+              0);
+    unstore(disk, path_, read_file(path_).find(value));
+    EXPECT_NE(sync_file(path_), 0);
+    crash_after(path_, {}, [](Database& database) { put_rows(database, "u", {{"later", "row"}}); });
+  });
+}
+
+TEST_F(Unstored, TheFarEndOfAFileThatAStrangerHasWrittenIsReadFromTheDisk) {
+  expect_rows_kept_after([&](const LoopDisk& disk) {
+    constexpr uint64_t far = 100 << 20;
+    make_large_database();
+    put_rows(Database::open(path_), "u", rows_);
+    std::this_thread::sleep_for(std::chrono::milliseconds(50));  // past a tick of the clock that dates files
+    unstore(disk, path_, far);
+    EXPECT_NE(sync_file(path_), 0);
+    const Database database = Database::open(path_);
+    char byte = 0;
+    main_file().read(far, {&byte, 1});
+    EXPECT_TRUE(main_file().is_on_disk(far, {&byte, 1}));
+  });
+}
+
 TEST_F(Unstored, TheFarEndOfALargeCopyIsStored) {
   expect_rows_kept_after([&](const LoopDisk& disk) {
     constexpr uint64_t far = 100 << 20;

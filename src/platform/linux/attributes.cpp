@@ -16,7 +16,9 @@ namespace wharf::platform {
 namespace {
 
 constexpr size_t attribute_bytes_max = 64 << 10;  // the kernel's limit on a value, and on the list of names
-constexpr const char* label_name = "user.wharf";
+const char* name_of(Label which) {
+  return which == Label::origin ? "user.wharf" : "user.wharf.own";
+}
 // Those of chattr that a file which is open for writing can have, and that its owner chooses.
 constexpr int chosen_flags = FS_SECRM_FL | FS_UNRM_FL | FS_COMPR_FL | FS_NOCOMP_FL | FS_SYNC_FL |
                              FS_NODUMP_FL | FS_NOATIME_FL | FS_NOCOW_FL | FS_JOURNAL_DATA_FL;
@@ -68,17 +70,17 @@ void copy_flags(int model, int file, const std::string& path) {
 
 }  // namespace
 
-uint64_t File::label() const {
+uint64_t File::label(Label which) const {
   uint64_t label = 0;
-  return fgetxattr(checked_descriptor(), label_name, &label, sizeof label) == sizeof label ? label : 0;
+  return fgetxattr(checked_descriptor(), name_of(which), &label, sizeof label) == sizeof label ? label : 0;
 }
 
 bool File::can_have_label() const {
-  return fgetxattr(checked_descriptor(), label_name, nullptr, 0) >= 0 || errno != ENOTSUP;
+  return fgetxattr(checked_descriptor(), name_of(Label::origin), nullptr, 0) >= 0 || errno != ENOTSUP;
 }
 
-void File::set_label(uint64_t label) const {
-  fsetxattr(checked_descriptor(), label_name, &label, sizeof label, 0);
+void File::set_label(uint64_t label, Label which) const {
+  fsetxattr(checked_descriptor(), name_of(which), &label, sizeof label, 0);
 }
 
 void File::copy_attributes(const File& model) const {
