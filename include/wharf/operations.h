@@ -167,6 +167,7 @@ struct CompactReport {
 };
 
 // Moves pages towards the start of the file, gives the rest back to the file system, and clears what was erased.
+// It then fails with Errc::busy if erased rows stay in a leftover (wharf/files.h), or in a log that an archive needs.
 WHARF_API CompactReport compact(Database& database, const CompactOptions& options = {});
 
 // ---- Waiting for a change

@@ -51,6 +51,11 @@ void for_each_status(const platform::Path& main,
   }
 }
 
+bool is_held(const platform::Path& status) {
+  const std::optional<File> file = File::open_found(status, Access::read);
+  return file && file->find_lock(file_bytes, lock_bytes, platform::LockKind::shared);
+}
+
 }  // namespace
 
 void StatusFile::write(Status status) {
@@ -96,12 +101,20 @@ Need need_for_log(const platform::Path& database, CommitNumber last, uint64_t di
   return std::ranges::all_of(statuses, has_all) ? Need::later_commits : Need::present_commits;
 }
 
+std::optional<Lag> find_lag(const platform::Path& database, CommitNumber commit) {
+  std::optional<Lag> lag;
+  for_each_status(database, [&](const platform::Path& path, const Status& status) {
+    if (status.figures.last.number < commit && (!lag || lag->has_archiver))
+      lag = {status.place, is_held(path)};
+  });
+  return lag;
+}
+
 size_t remove_statuses(const platform::Path& database, const std::optional<std::string>& place) {
   std::vector<platform::Path> paths;
   for_each_status(database, [&](const platform::Path& path, const Status& status) {
     if (place.value_or(status.place) != status.place) return;
-    const std::optional<File> file = File::open_found(path, Access::read);
-    if (file && file->find_lock(file_bytes, lock_bytes, platform::LockKind::shared))
+    if (is_held(path))
       fail(Errc::busy, database, "still has an archiver for ", status.place,
            "; stop that, and wait until it has exited");
     paths.push_back(path);

@@ -49,6 +49,13 @@ std::vector<Status> read_statuses(const platform::Path& database);
 enum class Need { no_archive, later_commits, present_commits };
 Need need_for_log(const platform::Path& database, CommitNumber last, uint64_t digest);
 
+// An archive that lacks that commit, if there is one. One that no archiver is at work on comes first.
+struct Lag {
+  std::string place;
+  bool has_archiver = false;
+};
+std::optional<Lag> find_lag(const platform::Path& database, CommitNumber commit);
+
 // Of one place, or of all. It returns how many there were. Errc::busy, with none removed, if an archiver holds one.
 size_t remove_statuses(const platform::Path& database, const std::optional<std::string>& place);
 

@@ -17,15 +17,18 @@
 #include "base/hooks.h"
 #include "base/scope_exit.h"
 #include "diag/conflicts.h"
+#include "files/archive_status.h"
 #include "files/pending_file.h"
 #include "ops/brief_snapshot.h"
 #include "ops/fork_guard.h"
 #include "ops/mover.h"
 #include "ops/page_runs.h"
 #include "ops/scrubber.h"
+#include "shared/confirmed.h"
 #include "tree/catalog.h"
 #include "tree/leaks.h"
 #include "tree/writer.h"
+#include "wharf/files.h"
 
 namespace wharf {
 namespace ops {
@@ -68,6 +71,7 @@ class Compaction {
   }
 
   CompactReport run() {
+    const CommitNumber erased_by = confirmed(region()).commit;
     report_.file_bytes_before = pager_.files().main_reader().status().size;
     spare_open_snapshots();
     is_standby_ ? clear_unused_pages() : clear_all_pages();
@@ -91,11 +95,25 @@ class Compaction {
            "was compacted but for the pages held by a bulk load, a large transaction or another compaction, ",
            "which may contain erased rows; compact again once that has ended, or allow a longer wait");
     }
+    await_archives(erased_by);
     return report_;
   }
 
  private:
   const Region& region() const { return pager_.log().region(); }
+
+  // The last close keeps the log for an archive that is behind.
+  void await_archives(CommitNumber commit) {
+    std::optional<archive::Lag> lag;
+    comes_true("an archive", [&] {
+      lag = archive::find_lag(pager_.files().main().path(), commit);
+      return !lag || !lag->has_archiver;
+    });
+    if (!lag) return;
+    fail(Errc::busy, pager_.path(), "was compacted, but its log keeps erased rows for the archive at ",
+         lag->place,
+         ", which is behind; let an archiver catch up, or forget that archive, and compact again");
+  }
 
   void clear_all_pages() {
     finish_cleanup();
@@ -424,6 +442,22 @@ class Compaction {
   bool is_held_up_ = false;  // it has given up waiting for others' pages
 };
 
+// Another log may hold commits, so only the user can say that it may go.
+void refuse_leftovers(Database& database, const platform::File& main) {
+  std::vector<Leftover> found;
+  main.errors().attempt("cleanup.compact", [&] { found = find_leftovers(database); });
+  if (found.empty()) return;
+  std::string files;
+  for (const auto& [path, kind] : found) {
+    files +=
+        concat("; ", path.filename().string(),
+               kind == Leftover::Kind::unfinished_copy
+                   ? " is an unfinished copy, so delete it unless it is being written"
+                   : " was left by another database or session, so delete it unless its main file needs it");
+  }
+  fail(Errc::busy, main.path(), "was compacted, but files beside it may hold erased rows", files);
+}
+
 CompactReport compact_database(Database& database, const CompactOptions& options) {
   txn::Engine& engine = Database::State::engine_behind(database);
   engine.pager().check_has_write_access();
@@ -431,7 +465,9 @@ CompactReport compact_database(Database& database, const CompactOptions& options
   // A restore that was killed has left rows that may have been erased since.
   const platform::File& main = engine.pager().files().main();
   if (PendingFile::remove_leftovers(main.path()).removed) main.sync_directory(main.path());
-  return Compaction(engine, options).run();
+  const CompactReport report = Compaction(engine, options).run();
+  refuse_leftovers(database, main);
+  return report;
 }
 
 }  // namespace

@@ -3,7 +3,6 @@
 #include "api/state.h"
 #include "base/scope_exit.h"
 #include "files/pending_file.h"
-#include "files/side_names.h"
 #include "ops/loose_blocks.h"
 #include "platform/output.h"
 
@@ -101,27 +100,6 @@ int open_input_stream(const std::filesystem::path& path) {
 
 int open_output_stream(const std::filesystem::path& path, Database& source) {
   return platform::open_output_stream(path, source_file(source));
-}
-
-std::vector<Leftover> find_leftovers(Database& database) {
-  const FileSet& files = files_behind(database);
-  const platform::Path own_log =
-      log_path(files.path(), files.lookout() != nullptr
-                                 ? read_file_header(files.main()).value_or(FileHeader{}).in_use.log_suffix
-                                 : files.side().log_suffix());
-  std::vector<Leftover> found;
-  for (const platform::Path& other : platform::neighbours_of(files.path())) {
-    const auto is_called = [&](const char* ending) {
-      return other.name().starts_with(concat(files.path().name(), ending));
-    };
-    std::error_code unknown;
-    if (other == own_log || std::filesystem::is_empty(other.text(), unknown)) continue;
-    if (PendingFile::is_unfinished(other, files.path()))
-      found.push_back({other.text(), Leftover::Kind::unfinished_copy});
-    if (std::ranges::any_of(std::array{"-commits", "-wal-aside-", "-log-aside-", "-shm-aside-"}, is_called))
-      found.push_back({other.text(), Leftover::Kind::other_log});
-  }
-  return found;
 }
 
 bool holds_pages(const std::filesystem::path& file) {

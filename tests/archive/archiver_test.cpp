@@ -5,6 +5,7 @@
 #include <fstream>
 #include <thread>
 
+#include "base/fail.h"
 #include "fixture.h"
 #include "wharf/operations.h"
 
@@ -129,13 +130,22 @@ TEST_F(Archivers, GoOnWithoutAGapAfterCrashesThatFollowACompaction) {
   expect_restores(state);
 }
 
+TEST_F(Archivers, ACompactionWaitsForOneThatIsAtWork) {
+  write();
+  const Relay relay(path_, place_);
+  await_archived();
+  const State erased = write(5);
+  compact(database());
+  expect_restores(erased);
+}
+
 TEST_F(Archivers, ACompactedDatabaseKeepsItsLogUntilEveryArchiveHasIt) {
   const std::string other_place = directory_.file("other");
   write();
   take_base();
   expect_command({"archive", "base", path_, other_place}, 0);
   const State before = write(5);
-  compact(database());
+  EXPECT_TRUE(caught([&] { compact(database()); }, Errc::busy));  // since an archive is behind
   database_.reset();
   Relay(path_, other_place).stop();
   EXPECT_TRUE(fs::exists(path_ + "-commits"));

@@ -77,7 +77,7 @@ TEST_F(Archive, WhoseStatusCannotBeReadCountsAsBehind) {
   }
   const State lacked = write();
   write();
-  compact(database());
+  EXPECT_TRUE(caught([&] { compact(database()); }, Errc::busy));  // since an archive is behind
   database_.reset();
   expect_command({"archive", "base", path_, directory_.file("other")}, 0);
   expect_command({"archive", "status", path_}, 1, "cannot be read");
@@ -380,7 +380,7 @@ TEST_F(Copies, ASpareThatGaveABaseEndsOnlyWithACommit) {
     take_base();
     if (name.starts_with("written")) expect_command({"put", path_, "own", "key", "value"}, 0);
     if (name.ends_with("checkpointed")) expect_command({"checkpoint", path_}, 0);
-    if (name.ends_with("compacted")) expect_command({"compact", path_}, 0);
+    if (name.ends_with("compacted")) expect_command({"compact", path_}, name.starts_with("spare") ? 0 : 4);
     if (name.ends_with("lost")) fs::remove(path_ + "-commits");
     expect_command({"restore", path_, next}, name.starts_with("spare") ? 0 : 2);
     fs::remove_all(place_);

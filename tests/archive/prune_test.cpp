@@ -95,7 +95,7 @@ TEST_F(Pruning, ExpiresErasedRowsAfterACompactionAndABase) {
   take_base();
   expect_command({"del", path_, "people", "Ada"}, 0);
   EXPECT_TRUE(is_stored(secret));
-  expect_command({"compact", path_}, 0);
+  expect_command({"compact", path_}, 4, "was compacted, but its log keeps erased rows");
   take_base();
   expect_command({"archive", "prune", place_, "--keep", "0s"}, 0);
   EXPECT_FALSE(is_stored(secret));
@@ -104,7 +104,7 @@ TEST_F(Pruning, ExpiresErasedRowsAfterACompactionAndABase) {
 
 TEST_F(Pruning, ARestoreGoesThroughACompactionAndTheStartOfAFeed) {
   expect_command({"drop", path_, "rows"}, 0);
-  expect_command({"compact", path_}, 0);
+  expect_command({"compact", path_}, 4, "was compacted, but its log keeps erased rows");
   const State compacted(database());
   expect_command({"feed", "enable", path_, "--all"}, 0);
   const State last = write(10);

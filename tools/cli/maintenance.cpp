@@ -179,20 +179,6 @@ Exit salvage_to(const Program& program, const Arguments& given, ProgressBar& bar
   return report.losses.empty() ? success : damaged;
 }
 
-// Another log may hold commits, so only the user can say that it may go.
-void mention_leftovers(Database& database) try {
-  for (const auto& [path, kind] : find_leftovers(database)) {
-    const bool is_copy = kind == Leftover::Kind::unfinished_copy;
-    fmt::print(stderr, "wharf: {}: {}, and may hold erased rows; delete it unless {}\n",
-               without_controls(path.string()),
-               is_copy ? "is an unfinished copy" : "was left by another database or session",
-               is_copy ? "it is being written" : "its main file needs it");
-  }
-} catch (const Error& error) {
-  fmt::print(stderr, "wharf: cannot look for other files that hold erased rows: {}\n",
-             without_controls(error.what()));
-}
-
 Exit compact_file(const Program& program, const Arguments& given, ProgressBar& bar) {
   Database database = program.open(Use::change);
   const CompactReport report = compact(
@@ -201,7 +187,6 @@ Exit compact_file(const Program& program, const Arguments& given, ProgressBar& b
   const auto size = [](uint64_t bytes) { return size_text(static_cast<double>(bytes)); };
   print("moved {} pages and gave back {}; the file's length was {} and is {}\n", report.moved_pages,
         size(report.released_bytes), size(report.file_bytes_before), size(report.file_bytes_after));
-  mention_leftovers(database);
   return success;
 }
 

@@ -805,8 +805,9 @@ test_maintenance() {
 
   wharf put tidy t k v
   echo rows >tidy-commits
-  exits 0 'tidy-commits: was left by another' wharf compact tidy
-  rm tidy-commits
+  exits 4 'tidy-commits was left by another' wharf compact tidy
+  mv tidy-commits tidy-commits.txt
+  exits 0 'gave back' wharf compact tidy
 
   wharf put hurried t k v
   "$command_path" watch hurried >/dev/null 2>said &

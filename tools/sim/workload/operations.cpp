@@ -151,8 +151,11 @@ void Operations::compact() {
   world_.trace("compacts");
   const bool nobody_held_pages = unless(Errc::busy, "but for the pages held", [&] {
     unless(Errc::busy, "so no space was given back", [&] {
-      const CompactReport report = wharf::compact(database_, options);
-      if (report.file_bytes_after < report.file_bytes_before) world_.count("", "files_shortened");
+      // That is said only once all else has been done.
+      unless(Errc::busy, "but its log keeps erased rows for the archive", [&] {
+        const CompactReport report = wharf::compact(database_, options);
+        if (report.file_bytes_after < report.file_bytes_before) world_.count("", "files_shortened");
+      });
     });
   });
   if (!nobody_held_pages && !world_.hold_ups.met_held_pages())
