@@ -83,15 +83,10 @@ void LaggingHost::note_own_change(const HostList& list) try {
   log_(concat("cannot record the new list of hosts yet: ", error.what()));
 }
 
-// The marks come first, since they may be on another disk than a full one. A host that never could write any goes without.
+// The marks come first, since they may be on another disk than a full one.
 void LaggingHost::note_version(uint64_t version) {
   if (engine_.has_history() && (state_.marked_version != version || !is_marked_)) {
-    const platform::File& main = engine_.pager().files().main();
-    write_version_marks(main, version);
-    if (read_version_marks(main).value_or(version) != version)
-      throw Refused(
-          "cannot renew this host's files .wharf-version-*, in the directory around the database's and in "
-          "/var/lib/wharf or /var/tmp; make room there, or give this user the right");
+    write_version_marks(engine_.pager().files().main(), version);
     state_.marked_version = version;
     is_marked_ = true;
   }

@@ -208,6 +208,10 @@ void remove_marks_of_no_epoch(const Path& main) {
 
 void write_version_marks(const File& main, uint64_t version) {
   write_marks(main, of_version, version);
+  for (const Path& place : outer_places(main.path(), of_version)) {
+    if (read_version_marks(main).value_or(version) == version) return;
+    if (read_id(place, main.path(), &main)) write_id(place, place + "-new", main.path(), &main, version);
+  }
 }
 
 std::optional<uint64_t> read_version_marks(const File& main) {

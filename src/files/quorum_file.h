@@ -49,7 +49,8 @@ void remove_epoch_marks(const platform::Path& main, const platform::File* file);
 void remove_marks_of_no_epoch(const platform::Path& main);
 
 // The *version marks* of a lagging host hold HostRecord::list_version, and so show that its folder was put back.
-void write_version_marks(const platform::File& main, uint64_t version);  // wherever it can, like the others
+// A host that never could write any goes without, but it is an error if those that it has go on showing another version.
+void write_version_marks(const platform::File& main, uint64_t version);
 std::optional<uint64_t> read_version_marks(const platform::File& main);  // the highest
 
 // `what` completes "NAME is the place of a quorum's member, and".

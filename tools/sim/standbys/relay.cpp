@@ -161,15 +161,11 @@ class Relay {
 
   void tend_lagging() {
     cluster::LaggingHost& lagging = lagging_.value();
-    const Nanos start = world_.now();
     const Call call(world_);
     try {
       lagging.tend(node_->status(), loop_.now());
     } catch (const Error& error) {
       call.require_excuse(error);
-    } catch (const cluster::Refused& refused) {
-      call.require_excuse(
-          Error(world_.injector.disk_full_since(start) ? Errc::no_space : Errc::io, refused.what()));
     }
     const uint64_t promoted_epoch = cluster_.promoted_epoch;
     host_.standing = loop_.standing(*node_);
