@@ -76,7 +76,9 @@ platform::ByteRange lend_spare_for_names(const platform::File& file, const FileH
   const std::optional<Root> root = read_root(file, grid, header.closed.root);
   if (!root) return {};
   const platform::FileStatus before = file.status();
-  const uint64_t least = grid.offset_of_block(root->end);
+  // Another program may take what is lent, so the room for the smallest checkpoint stays.
+  const uint64_t least = grid.offset_of_block(
+      blocks_needed(grid, root->full_images, root->end, root->used_groups, root->page_limit, UINT64_MAX));
   platform::ByteRange lent{before.size, 0};
   file.errors().attempt("checkpoint.give_back", [&] {
     // The file may end with a hole, since a spare is put back as low as it can lie.

@@ -76,6 +76,28 @@ TEST_F(FullDisk, TakesErasesFromAnOwnerWhoIsNotRoot) {
   }
 }
 
+// Another program takes all that the opens lend. Later there is room for a log, but none whenever the main file would grow.
+TEST_F(FullDisk, CheckpointsThoughOthersTookWhatOpensHadLent) {
+  on_disk(LoopDisk::Type::xfs, [] {
+    const auto fill_at = [](std::string_view wanted) {
+      instrumented::on_step([wanted](std::string_view step) {
+        if (step == wanted) fill("filler");
+      });
+    };
+    put_rows(Database::open("db"), "t", numbered_rows(10, 100));
+    fill("filler");
+    fill_at("open.lent_spare");
+    for (int opens = 0; opens < 10; ++opens)
+      EXPECT_THAT([] { Database::open("db"); }, FailsWith(Errc::no_space));
+
+    fs::resize_file("filler", 0);
+    fill_at("segments.filled");
+    Database database = Database::open("db");
+    database.update([](Transaction& txn) { txn.erase(txn.create_table("t"), key_of(0)); });
+    EXPECT_NO_THROW(database.checkpoint());
+  });
+}
+
 TEST_F(FullDisk, TakesOverwritesOfAFileThatSharedItsBlocksWithACopy) {
   on_disk(LoopDisk::Type::xfs, [] {
     constexpr uint64_t rows = 20'000;
