@@ -54,6 +54,13 @@ An archiver's rounds are readings, so with one running on the writer's host this
 
 Without `/proc` each session counts as a boot of its own, so a step between two sessions shows only if it reverses the order.
 
+## The feed
+
+The feed gives a commit the time of the one before it if its clock is behind, so `feed_point_before` answered from times that nobody's clock had shown. Such a commit now notes the range of the fall in the root page, and times that touch it are refused.
+It is one range, so the times between two falls are refused too, until the first has expired. That needs no flag, and costs nothing until a clock falls.
+
+A step that reverses no two commits is still unseen there. The archive's rule would cure that, but every commit with a feed would have to read the uptime, and the feed would need a list of boots and a new format. It was not built.
+
 ## Verification
 
 `archive verify` listed again for as long as objects were going, so beside steady pruning it outwaited real damage and exited with 0. It now takes a hold under which a pruning removes nothing. One who may not write a hold gets an error after 16 listings.

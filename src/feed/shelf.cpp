@@ -3,6 +3,7 @@
 #include <array>
 
 #include "base/hooks.h"
+#include "feed/falls.h"
 #include "tree/hidden.h"
 #include "tree/leaks.h"
 #include "tree/right_edge.h"
@@ -151,6 +152,7 @@ void append(PageEditor& pages, const Shelf& shelf, const Signature& signature, c
   }
   const FeedMark mark{signature.point.number, signature.point.epoch, std::max(signature.time, last.time),
                       last.bytes + bytes};
+  if (signature.time < last.time) Falls::note(pages, last.time);
 
   Volume volume = shelf.newest;
   if (mark.bytes - volume.after.bytes > shelf.settings.keep_bytes / volumes_per_limit ||
@@ -167,6 +169,7 @@ void append(PageEditor& pages, const Shelf& shelf, const Signature& signature, c
 void start_after(PageEditor& pages, const Signature& signature) {
   const std::vector<Volume> volumes = tree::list_volumes(pages);
   const FeedMark last = volumes.empty() ? FeedMark{} : last_mark(pages, volumes.back());
+  if (signature.time < last.time) Falls::note(pages, last.time);
   for (const Volume& volume : volumes) discard_volume(pages, volume);
   add_volume(pages, {signature.point.number, signature.point.epoch, std::max(signature.time, last.time),
                      last.bytes});
@@ -181,6 +184,7 @@ void remove(PageEditor& pages, const std::function<void(PageId root)>& discard) 
     lists = {std::exchange(root.volumes_root, 0), std::exchange(root.fed_tables_root, 0)};
   });
   Settings{.version = Settings::read(pages).version}.write(pages);
+  Falls().write(pages);
   for (const Volume& volume : volumes) {
     for (const PageId root : {volume.commits, volume.pieces}) discard(root);
   }

@@ -1,10 +1,12 @@
 // Starting, setting, expiring and ending the feed, and describing it.
+#include <iomanip>
 #include <set>
 
 #include "api/running_body.h"
 #include "api/state.h"
 #include "base/hooks.h"
 #include "base/record_tables.h"
+#include "feed/falls.h"
 #include "ops/brief_snapshot.h"
 #include "ops/feed_points.h"
 #include "store/root.h"
@@ -232,14 +234,22 @@ Point feed_point_before(Database& database, FeedTime time) {
     fail(Errc::feed_expired, pages.path(), "its feed does not reach back to that time; it starts ",
          (ops::time_of(before) - time).count() + 1, " ms later, after commit ", before.number);
   }
+  uint64_t next_time = UINT64_MAX;
   for (CommitNumber low = before.number, high = last.number; low < high;) {
     const CommitNumber middle = high - (high - low) / 2;
     if (const feed::FeedMark mark = mark_at(middle); ops::time_of(mark) < time) {
       before = mark;
       low = middle;
     } else {
+      next_time = mark.time;
       high = middle - 1;
     }
+  }
+  if (feed::Falls::read(pages).touches(before.time, next_time)) {
+    fail(Errc::invalid_argument, pages.path(),
+         "its feed cannot tell which commits came before that time, since a clock was set back; give a point "
+         "instead. The last that is dated before it is ",
+         before.number, "@", std::hex, std::setfill('0'), std::setw(16), before.epoch);
   }
   return ops::point_of(before);
 }

@@ -11,6 +11,7 @@
 #include "base/scope_exit.h"
 #include "fixture.h"
 #include "formats/points.h"
+#include "wharf/feed.h"
 
 namespace {
 
@@ -323,6 +324,36 @@ TEST_F(SetClock, ThatIsRightLeavesTwoNotesForEachBoot) {
     }
   }
   EXPECT_EQ(files_in(ClockNote::folder).size(), 7U);
+}
+
+TEST_F(SetClock, ThatFallsLeavesTheFeedNoWrongPoint) {
+  const auto in_feed_at = [&](RecordTime time) {
+    std::string point;
+    const auto look = [&] { point = cli::point_text(feed_point_before(database(), FeedTime(time * 1ms))); };
+    const std::optional<Error> error = caught(look, Errc::invalid_argument);
+    return error ? error->what() : point;
+  };
+  for (const int64_t error : {-hour, hour}) {
+    enable_feed(database());
+    const std::string first = commit();
+    const RecordTime long_before = true_time();
+    commit();
+    pass(2 * hour);
+    commit();
+    std::vector<RecordTime> times{true_time()};
+    set_error(error);
+    commit();
+    times.push_back(true_time());
+    set_error(0);
+    commit();
+    pass(2 * hour);
+    const std::string last = commit();
+    EXPECT_THAT(in_feed_at(times[0]), HasSubstr("a clock was set back"));
+    EXPECT_THAT(in_feed_at(times[1]), HasSubstr("a clock was set back"));
+    EXPECT_EQ(in_feed_at(long_before), first);
+    EXPECT_EQ(in_feed_at(true_time()), last);
+    disable_feed(database());
+  }
 }
 
 // The relays' own clocks are right, so only the commits show the step.
