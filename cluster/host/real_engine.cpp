@@ -3,6 +3,7 @@
 #include <charconv>
 
 #include "api/state.h"
+#include "commit/rollback_watch.h"
 #include "files/file_header.h"
 #include "files/quorum_file.h"
 #include "host/glance.h"
@@ -113,7 +114,21 @@ void RealEngine::tend(const Status& status) {
   if (!has_history()) return;
   keep_log();
   note_features();
+  renew_epoch_if_due();
   copies_.value().tend(status);
+}
+
+void RealEngine::note_lost_link() {
+  has_lost_link_ |= confirms_alone() || takes_writes();
+  renew_epoch_if_due();
+}
+
+// A link that keeps failing must not push older epochs out of the history within hours.
+void RealEngine::renew_epoch_if_due() {
+  if (!has_lost_link_ || !has_history() || platform::now() < next_renewal_) return;
+  renew_epoch(pager().log().region());
+  has_lost_link_ = false;
+  next_renewal_ = platform::now() + 60 * platform::second;
 }
 
 // Pages arrive without the flags that the root needs for them. Any snapshot looks for that.

@@ -89,6 +89,7 @@ class RealEngine final : public Engine {
   void allow_writes(bool allowed) override;
   bool allows_writes() const override { return is_draining_ || (replica_ && replica_->confirms_alone()); }
   void hold_writes() override { replica_.value().hold_writes(); }
+  void note_lost_link() override;
   bool takes_writes() const override { return replica_ && replica_->takes_writes(); }
   bool may_be_replaced() const override;
   void end_spare() override { end_spare_(); }
@@ -109,6 +110,7 @@ class RealEngine final : public Engine {
   bool has_outlived_quorum() const;
   void note_features();
   void keep_log();
+  void renew_epoch_if_due();
   replica::CopyReceiver& receiver() const;
   bool take_part(const CopyPart& part);
   void install_copy();
@@ -127,6 +129,8 @@ class RealEngine final : public Engine {
   std::optional<uint64_t> log_keep_bytes_;
   bool has_quorum_ = false;
   bool is_draining_ = false;
+  bool has_lost_link_ = false;  // as a primary, since it last began an epoch for that
+  platform::Nanos next_renewal_ = 0;
   std::function<void()> end_spare_ = [] {};
   replica::GiveRights give_rights_;
   std::function<void()> ring_;

@@ -49,6 +49,8 @@ class Engine {
   virtual void allow_writes(bool allowed) = 0;
   // While writes are forbidden, and until the next call of allow_writes: has writers wait, instead of refusing them.
   virtual void hold_writes() {}
+  // A machine that is rolled back with its memory loses its links, so later commits should not pass for earlier ones.
+  virtual void note_lost_link() {}
   // Without etcd it is the operator who decides that, at any time.
   virtual bool allows_writes() const = 0;
   // Whether workers may order commits at this moment, whichever process has decided that.

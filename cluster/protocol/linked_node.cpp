@@ -3,6 +3,7 @@
 namespace wharf::cluster {
 
 void LinkedNode::disconnected(const Name& peer) {
+  if (links_.is_open(peer)) engine_->note_lost_link();
   close_link(peer);
   output_.forget(peer);
 }
@@ -20,6 +21,7 @@ void LinkedNode::receive(const Name& peer, const Message& message, Time now) {
 }
 
 void LinkedNode::hang_up(const Name& peer) {
+  if (links_.is_open(peer)) engine_->note_lost_link();
   close_link(peer);
   output_.hang_ups.insert(peer);
 }

@@ -108,6 +108,7 @@ class PageReader {
   virtual bool waits_for_disk() const { return false; }
   // Where the newest epoch in these pages ends, if the session cannot tell, as an onlooker's cannot (history/history.h).
   virtual std::optional<LogPoint> history_end() const { return std::nullopt; }
+  virtual LogPoint snapshot_end() const { return {}; }  // if these pages are a lane's snapshot
 
   uint32_t body_bytes() const { return body_bytes_; }
   uint32_t page_bytes() const { return body_bytes_ + sizeof(PageHeader); }

@@ -9,17 +9,27 @@ namespace wharf {
 void EpochOpener::finish_build(Committer& committer) {
   Draft& draft = committer.draft();
   const Region& region = committer.region();
-  tag_ = region->history.epoch.load();
+  tag_ = committer.next_point().epoch;
   if (draft.empty() || tree::read_root_record(draft).epoch_tag == tag_) return;
   reached("history.opens_epoch");
   const History history(region, draft);
-  const Epoch own =
-      is_of_cluster(region) ? Epoch{tag_, region->log.indexed.point().commit + 1} : history.own_epoch();
-  Epoch ended = history.epoch_of(own.first - 1);
+  const LogPoint seen{committer.position(), committer.seen_commit()};
+  Epoch own{tag_, seen.commit + 1}, ended;
   if (is_of_cluster(region)) {
+    ended = history.epoch_of(seen.commit);
     const bool was_lone = ended.begin != no_position || ended.first == 0;
     const LogPoint end = end_of_history(region->history.inherited.point(), region->log.indexed.point());
     ended.begin = ended.end = was_lone ? past_backups_up_to(end.position) : no_position;
+  } else if (const CommitNumber inherited = region->history.inherited.point().commit;
+             tree::read_root_record(draft).epoch_first <= inherited) {
+    ended = history.inherited_epoch();
+    own.first = inherited + 1;
+    own.begin = start_of(region.header().first_generation);
+  } else {
+    // A backup may be taken at any position before this commit, so the old epoch must reach right up to it.
+    committer.keep_position();
+    ended = tree::newest_epoch(draft, seen).value_or(Epoch{});
+    own.begin = seen.position;
   }
   tree::set_newest_epoch(draft, own);
   if (lacked_room_ != 0 || failed_reads_ == tries_max) reached("history.forgets");

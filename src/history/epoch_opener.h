@@ -1,4 +1,4 @@
-// Makes a session's first commit record the new epoch (history.h). That takes no lock, record or sync of its own: if
+// Makes the first commit under a new tag record its epoch (history.h). That takes no lock, record or sync of its own: if
 // several commits race to be first, each builds the same edits, and the losers build again without them.
 #pragma once
 

@@ -5,17 +5,41 @@
 
 namespace wharf {
 
-Epoch History::own_epoch() const {
-  const HistoryState& state = region_->history;
-  const LogPoint ordered = region_->log.indexed.point();
-  return {state.epoch.load(), state.inherited.point().commit + 1, ordered.commit,
-          start_of(region_.header().first_generation), ordered.position};
+History::History(const Region& region, Pages pages, bool may_lack_some,
+                 std::function<PageReader*()> ordered_pages)
+    : region_(region),
+      pages_(std::move(pages)),
+      may_lack_some_(may_lack_some),
+      ordered_pages_(std::move(ordered_pages)),
+      ordered_(region->log.indexed.point()),
+      tag_(region->history.epoch.load()),
+      was_renewed_(region->history.was_renewed.load() != 0) {}
+
+// Of a lone database. The commit that began an epoch may not be durable yet.
+PageReader& History::newest_pages() const {
+  PageReader* const ordered = was_renewed_ && ordered_pages_ ? ordered_pages_() : nullptr;
+  return ordered != nullptr ? *ordered : pages_();
 }
 
-// Only for a snapshot from before this session's first commit. In a later one it is the last of the ended epochs.
+Epoch History::own_epoch() const {
+  const CommitNumber inherited = region_->history.inherited.point().commit;
+  if (!was_renewed_)
+    return {tag_, inherited + 1, ordered_.commit, start_of(region_.header().first_generation),
+            ordered_.position};
+  const LogPoint end = newest_pages().snapshot_end();
+  Epoch own = tree::newest_epoch(newest_pages(), end).value_or(Epoch{});
+  if (own.first <= inherited) return {tag_, inherited + 1, inherited};
+  if (own.tag == tag_ && ordered_.position > end.position) {
+    own.last = ordered_.commit;
+    own.end = ordered_.position;
+  }
+  return own;
+}
+
+// In a later snapshot it is among the ended epochs, and this gives one with no commits.
 Epoch History::inherited_epoch() const {
-  const LogPoint end = pages_().history_end().value_or(region_->history.inherited.point());
-  return tree::newest_epoch(pages_(), end)
+  const LogPoint end = newest_pages().history_end().value_or(region_->history.inherited.point());
+  return tree::newest_epoch(newest_pages(), end)
       .value_or(Epoch{region_->history.first_epoch.load(), 0, end.commit, end.position, end.position});
 }
 
@@ -37,9 +61,9 @@ std::optional<Epoch> History::search(const std::function<bool(const Epoch&)>& is
   }
   const Epoch own = own_epoch();
   if (own.first <= own.last && is_wanted(own)) return own;
-  if (const Epoch inherited = inherited_epoch(); inherited.tag != own.tag && is_wanted(inherited))
+  if (const Epoch inherited = inherited_epoch(); inherited.first <= inherited.last && is_wanted(inherited))
     return inherited;
-  return tree::search_ended_epochs(pages_(), is_wanted);
+  return tree::search_ended_epochs(newest_pages(), is_wanted);
 }
 
 bool History::has_forgotten_any() const {
@@ -55,7 +79,9 @@ bool History::has_forgotten_any() const {
 Finding History::found_in(const Epoch& epoch, CommitNumber commit) const {
   const Point point{epoch.tag, commit};
   const LogPoint reached = confirmed(region_);
-  if (epoch.tag != region_->history.epoch.load()) {
+  const bool is_own =
+      was_renewed_ ? epoch.first > region_->history.inherited.point().commit : epoch.tag == tag_;
+  if (!is_own) {
     if (commit > region_->history.certain.point().commit) return {Fate::unknown};
     const LogPosition end = std::min(epoch.end, reached.position);  // the list may have another host's
     return {Fate::confirmed, end, end, point};
@@ -69,6 +95,23 @@ Finding History::not_found() const {
   return {has_forgotten_any() ? Fate::unknown : Fate::absent};
 }
 
+// A primary may have begun several epochs since its last confirmed commit.
+std::optional<Point> History::find_in_renewed_tail(
+    const std::function<CommitNumber(uint64_t tag)>& number_under, CommitNumber confirmed) const {
+  PageReader* const pages =
+      was_renewed_ && ordered_.commit > confirmed && ordered_pages_ ? ordered_pages_() : nullptr;
+  if (pages == nullptr) return std::nullopt;
+  std::optional<Point> found;
+  const auto ends_search = [&](const Epoch& epoch) {
+    const CommitNumber number = number_under(epoch.tag);
+    if (epoch.first <= number && number <= epoch.last && number > confirmed) found = {epoch.tag, number};
+    return found || epoch.first <= confirmed;
+  };
+  if (!ends_search(tree::newest_epoch(*pages, pages->snapshot_end()).value_or(Epoch{})))
+    tree::search_ended_epochs(*pages, ends_search);
+  return found;
+}
+
 // `number_under` gives the commit that is meant, supposing that it has that tag. The snapshot is taken after the look at
 // *confirmed*, so its newest epoch has every commit from its first up to there.
 Finding History::find_on_node(const std::function<CommitNumber(uint64_t tag)>& number_under) const {
@@ -77,14 +120,16 @@ Finding History::find_on_node(const std::function<CommitNumber(uint64_t tag)>& n
   const LogPoint reached = confirmed(region_);
   const Epoch newest = newest_on_node(reached.commit);
   Point point;
-  bool was_cut_off = false;
+  bool was_cut_off = false, has_reused_numbers = false;
   const auto has_it = [&](const Epoch& epoch) {
     point = {epoch.tag, number_under(epoch.tag)};
+    const CommitNumber reused_after = region_->node.reused_after.load();
+    has_reused_numbers = reused_after != 0 && epoch.first <= reused_after && reused_after <= epoch.last;
     return epoch.first <= point.number && point.number <= epoch.last;
   };
   const auto found = [&]() -> Finding {
     const NodeState& node = region_->node;
-    if (point.epoch == node.reused_tag.load() && point.number > node.undone_after.load() &&
+    if (has_reused_numbers && point.number > node.undone_after.load() &&
         point.number <= node.undone_to.load())
       return {Fate::unknown};
     return {Fate::confirmed, reached.position, reached.position, point};
@@ -97,6 +142,8 @@ Finding History::find_on_node(const std::function<CommitNumber(uint64_t tag)>& n
     if (const CommitNumber number = number_under(tag); number > reached.commit && number <= ordered.commit)
       return {pending.fate, pending.earliest, pending.latest, {tag, number}};
   }
+  if (const std::optional<Point> in_tail = find_in_renewed_tail(number_under, reached.commit))
+    return {pending.fate, pending.earliest, pending.latest, *in_tail};
   const auto had_it = [&](const Epoch& epoch) {
     if (has_it(epoch)) return true;
     was_cut_off |= point.number > epoch.last && point.number - epoch.last < lost_max;
@@ -119,7 +166,7 @@ Finding History::find(Point point) const {
   }
   if (may_lack_some_ && point.number > confirmed(region_).commit) return not_found();
   std::optional<Epoch> epoch = epoch_of(point.number);
-  if (point.number < epoch->first) epoch = tree::find_ended_epoch(pages_(), point.number);
+  if (point.number < epoch->first) epoch = tree::find_ended_epoch(newest_pages(), point.number);
   if (!epoch) return {Fate::unknown};
   if (epoch->tag != point.epoch || point.number > epoch->last) return {Fate::absent};
   return found_in(*epoch, point.number);

@@ -11,6 +11,9 @@
 // In a cluster all nodes have the same list, since it is in the pages. Each reign of a primary draws a tag too. There the
 // session knows nothing that the pages do not say, and the list holds no positions, which differ between nodes.
 //
+// A sign that the machine was rolled back with its memory draws a new tag too (commit/rollback_watch.h). From then on the
+// session has several epochs, and looks its own commits up in the pages like any others.
+//
 // Commit 0 stands for the rows that the database was created or upgraded with. It is an epoch by itself.
 #pragma once
 
@@ -38,21 +41,22 @@ struct Finding {
   Point point{};
 };
 
-// The history as a session knows it. It reads pages only for commits of earlier sessions.
+// The history as a session knows it. While that has had one tag, it reads pages only for commits of earlier sessions.
 class History {
  public:
   // `pages` gives any snapshot of this session, and the same one each time.
   using Pages = std::function<PageReader&()>;
   // If it `may_lack_some` commits that are ordered, any that could be a later one is pending.
-  History(const Region& region, Pages pages, bool may_lack_some = false)
-      : region_(region), pages_(std::move(pages)), may_lack_some_(may_lack_some) {}
+  // To find a commit it also needs `ordered_pages`: likewise, but with all that is ordered. Null if a node cannot show them.
+  History(const Region& region, Pages pages, bool may_lack_some = false,
+          std::function<PageReader*()> ordered_pages = {});
   History(const Region& region, PageReader& pages)
       : History(region, [&pages]() -> PageReader& { return pages; }) {}
 
   // Of a commit that a snapshot of this session ends with.
   Epoch epoch_of(CommitNumber commit) const;
   Point point_of(CommitNumber commit) const { return {epoch_of(commit).tag, commit}; }
-  Epoch own_epoch() const;  // it may have no commit yet
+  Epoch inherited_epoch() const;  // only for a snapshot from before this session's first commit
 
   bool holds(Point point) const { return find(point).fate == Fate::confirmed; }
   Finding find(Point point) const;
@@ -63,7 +67,10 @@ class History {
   bool has_forgotten_any() const;
 
  private:
-  Epoch inherited_epoch() const;
+  PageReader& newest_pages() const;
+  Epoch own_epoch() const;  // the session's newest. It may have no commit yet
+  std::optional<Point> find_in_renewed_tail(const std::function<CommitNumber(uint64_t tag)>& number_under,
+                                            CommitNumber confirmed) const;
   Epoch newest_on_node(CommitNumber last) const;
   Finding find_on_node(const std::function<CommitNumber(uint64_t tag)>& number_under) const;
   Finding found_in(const Epoch& epoch, CommitNumber commit) const;
@@ -72,6 +79,11 @@ class History {
   const Region& region_;
   Pages pages_;
   bool may_lack_some_;
+  std::function<PageReader*()> ordered_pages_;
+  // They are read in this order, so no commit up to the first has a later tag than the second.
+  LogPoint ordered_;
+  uint64_t tag_;
+  bool was_renewed_;
 };
 
 }  // namespace wharf

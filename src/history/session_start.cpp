@@ -1,6 +1,7 @@
 #include "history/session_start.h"
 
 #include "base/hooks.h"
+#include "commit/rollback_watch.h"
 #include "platform/process.h"
 
 namespace wharf {
@@ -27,6 +28,7 @@ void start_history(const Region& region, const FileHeader& file, const Replay& r
                                                   : end_of_history(replay.followed.back().opening.inherited,
                                                                    {replay.end, replay.commit}));
   history.certain.raise({replay.end, replay.commit});
+  RollbackWatch::start(region);
 }
 
 }  // namespace wharf

@@ -97,7 +97,7 @@ void Replica::Parts::log_confirmed() {
 void Replica::Parts::notice_reused_numbers(const Place& next) {
   if (commits.last().number == node.undone_after.load() && next.epoch == node.undone_epoch.load() &&
       next.digest != node.undone_digest.load())
-    node.reused_tag.compare_exchange(0, region->history.epoch.load());
+    node.reused_after.compare_exchange(0, node.undone_after.load());
 }
 
 Replica::Replica(Pager& pager, bool is_spare, BeforeGivingUp before_giving_up)

@@ -22,7 +22,7 @@ void Rewriter::undo_to(CommitNumber number) {
     fail(Errc::invalid_argument, pager_.path(), "cannot go back to commit ", number,
          ": it has no such commit, or has confirmed a later one");
   }
-  if (NodeState& node = region_->node; node.reused_tag.load() == 0) {
+  if (NodeState& node = region_->node; node.reused_after.load() == 0) {
     node.undone_after.store(number);
     node.undone_to.store(commits_.last().number);
     node.undone_digest.store(first.digest);

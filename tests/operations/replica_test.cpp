@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/record_tables.h"
+#include "commit/rollback_watch.h"
 #include "history/backup_tokens.h"
 #include "operations/fixture.h"
 #include "pager/freshness.h"
@@ -706,11 +707,34 @@ TEST_F(Nodes, ATicketWhoseNumberWasGivenOutTwiceIsNotConfirmed) {
   ASSERT_EQ(kept.token, lost.token);
   b().confirm_all();
 
+  renew_epoch(pager_of(a().db).log().region());  // as it loses its links, which is too late for that ticket
   a().relay.allow_writes(false);
   a().relay.undo_to(fork);
   a().follow(b());
   EXPECT_THAT([&] { a().db.wait(lost); }, FailsWith(Errc::outcome_unknown));
   a().db.wait(shared);
+}
+
+TEST_F(Nodes, TicketsOfEpochsThatBeganAfterTheLastConfirmedCommitAreFoundOnEveryHost) {
+  start_quorum();
+  std::vector<std::pair<Ticket, Point>> commits;
+  for (uint64_t row = 0; row < 4; ++row) {
+    const Ticket ticket = a().put_deferred(key_of(row), "v");
+    commits.emplace_back(ticket, a().db.point_of(ticket));
+    renew_epoch(pager_of(a().db).log().region());
+  }
+  for (const auto& [ticket, point] : commits) {
+    EXPECT_FALSE(a().db.poll({ticket.token}));
+    EXPECT_EQ(a().db.point_of({ticket.token}), point);
+  }
+  EXPECT_NE(commits[1].second.epoch, commits[2].second.epoch);
+  a().confirm_all();
+  b().follow(a());
+  b().confirm_all();
+  for (const auto& [ticket, point] : commits) {
+    EXPECT_TRUE(a().db.poll({ticket.token}));
+    EXPECT_TRUE(b().db.poll({ticket.token}));
+  }
 }
 
 TEST_F(Nodes, AnUndoThatWasInterruptedIsFinishedByTheNextRelay) {

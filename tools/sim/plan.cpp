@@ -118,6 +118,7 @@ Plan random_plan(uint64_t seed, const std::string& focus) {
   plan.split_one_in = random.pick({0, 2, 8});
   plan.barred_one_in = plan.seed % 3;
   plan.copy_one_in = plan.seed % 4 == 0 ? 1 : 0;
+  plan.rollback_sign_one_in = plan.seed % 7 == 0 ? 8 : 0;
   static const std::vector<std::string> focuses = focus_names();
   static const std::vector<std::string> scenarios = scenario_names();
   const std::vector<std::string>& names = random.one_in(4) ? scenarios : focuses;

@@ -118,7 +118,8 @@ struct Plan {
   int actions_per_round = 100;
   Weights<Action> actions;
   Weights<Ending> endings;
-  uint32_t copy_one_in = 0;  // rounds after which the files are copied, or a copy is put back
+  uint32_t copy_one_in = 0;           // rounds after which the files are copied, or a copy is put back
+  uint32_t rollback_sign_one_in = 0;  // of the director's waits; see rollback_signs.h
 
   int tables = 1;
   Key keys = 32;

@@ -43,6 +43,7 @@ class Director {
       world_.actions_left = plan_.actions_per_round;
       while (world_.actions_left > 0) {
         if (running() < plan_.processes) start([this] { serve(); });
+        if (world_.random.one_in(plan_.rollback_sign_one_in)) world_.rollback_signs.give_one();
         wait();
       }
       end_round(plan_.endings.draw(world_.random));

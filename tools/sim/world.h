@@ -15,6 +15,7 @@
 #include "machine/file_system.h"
 #include "machine/scheduler.h"
 #include "plan.h"
+#include "rollback_signs.h"
 #include "workload/archivist.h"
 #include "workload/follower.h"
 #include "workload/upgrades.h"
@@ -103,6 +104,7 @@ class World {
   Progress progress{*this};
   HoldUps hold_ups{*this};
   LiveBlocks live_blocks;
+  RollbackSigns rollback_signs{*this};
   Backups backups;
   Upgrades upgrades{*this};
   Follower follower{*this};

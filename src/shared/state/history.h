@@ -6,14 +6,21 @@
 
 namespace wharf {
 
-// history/history.h. Only the first opener writes these, before anyone can join, but a relay draws a new tag for each reign.
+// history/history.h. Only the first opener writes these, before anyone can join. But a relay draws a new tag for each
+// reign, and anyone does at a sign of a rollback.
 struct alignas(128) HistoryState {
-  Atomic<uint64_t> epoch;        // this session's tag
+  Atomic<uint64_t> epoch;        // the tag of the next commit
   Atomic<uint64_t> first_epoch;  // the tag of commit 0
   AtomicLogPoint inherited;      // where the last epoch before this session ends
   // The end of the log as the session found it. An onlooker's is earlier if a disk that has turned read-only cannot say
   // whether it has the last records.
   AtomicLogPoint certain;
+
+  // commit/rollback_watch.h. Anyone writes these, and a stale value only causes a false alarm.
+  Atomic<uint32_t> was_renewed;  // set before the tag changes, and never cleared
+  Atomic<uint64_t> clock_setting;
+  Atomic<uint64_t> reseeds, device_events;  // platform/vm_generation.h, as of the last look
+  Atomic<uint64_t> looked_at, reseeded_at;  // by the uptime
 };
 
 // pager/death_watch.h.

@@ -24,10 +24,10 @@ struct NodeState {
 
   // Only the relay changes these: the first commit that it last undid, by the cluster's epoch and its digest, and the
   // numbers that it undid. If another commit of that epoch then comes, this machine was restored with its memory and has
-  // given numbers out twice. The last word is then the tag of those tickets.
+  // given numbers out twice. The last word is then the commit before those, whose tag their tickets have.
   Atomic<uint64_t> undone_epoch, undone_digest;
   Atomic<CommitNumber> undone_after, undone_to;
-  Atomic<uint64_t> reused_tag;
+  Atomic<CommitNumber> reused_after;
 
   // shared/node.h. Only the relay sets a flag, after it has taken its lock (attach/relay_lock.h), and none is ever cleared. In an
   // onlooker's memory they show which of those locks its last look found.

@@ -22,6 +22,17 @@ void copies_put_back(Plan& plan) {
   plan.choices = {"open.skips_no_generations"};
 }
 
+// Sessions have many epochs, some of which begin before the last one's first commit is durable.
+void rollback_signs(Plan& plan) {
+  copies_put_back(plan);
+  plan.processes = 3;
+  plan.rounds = 4;
+  plan.actions_per_round = 30;
+  plan.rollback_sign_one_in = 2;
+  plan.unusual_one_in = 2;
+  plan.choices = {"open.skips_no_generations", "log.early_generation"};
+}
+
 // Many sessions write to the log and commit nothing, or only steps of long work, after others that lost their last commits.
 void sessions_without_commits(Plan& plan) {
   cast(plan, {1, 12, 5}, {{update_deferred, 3}, {checkpoint, 4}, {bulk_load, 1}, {compact, 1}, {reopen, 1}},
@@ -52,6 +63,7 @@ void dead_committers_in_a_crowd(Plan& plan) {
 Scenarios history_scenarios() {
   return {
       {"copies-put-back", copies_put_back},
+      {"rollback-signs", rollback_signs},
       {"sessions-without-commits", sessions_without_commits},
       {"twins", twins},
       {"dead-committers", dead_committers},

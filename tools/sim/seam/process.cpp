@@ -6,6 +6,7 @@
 #include "base/hooks.h"
 #include "check/shared_state.h"
 #include "log/twin.h"
+#include "platform/vm_generation.h"
 #include "world.h"
 
 namespace wharf {
@@ -234,6 +235,14 @@ Nanos clock_offset() {
 
 Nanos uptime() {
   return World::current().now();
+}
+
+uint64_t ReseedCounter::read() {
+  return World::current().rollback_signs.reseeds();
+}
+
+uint64_t device_event_count() {
+  return World::current().rollback_signs.device_events();
 }
 
 std::string boot_id() {

@@ -126,6 +126,7 @@ class ClusterDirector {
   }
 
   void keep_going() {
+    if (world_.random.one_in(world_.plan.rollback_sign_one_in)) world_.rollback_signs.give_one();
     world_.scheduler.sleep(static_cast<Nanos>(world_.random.scaled(10 * microsecond, 2 * millisecond)));
     if (cluster_.is_ending) return;
     for (Host& host : cluster_.hosts) {

@@ -199,7 +199,10 @@ void Client::commit_record(Ticket ticket, bool is_durable) {
   }
   world_.count("", "commits");
   world_.injector.at_commit();
-  if (!is_durable && position != record.snapshot) note_number(position, database_.point_of(ticket), true);
+  if (is_durable || position == record.snapshot) return;
+  const Point point = database_.point_of(ticket);
+  note_number(position, point, true);
+  world_.rollback_signs.check_commit(point.epoch, attempt_.start);
 }
 
 // Makes an attempt one that any commit in the meantime defeats, unless it has priority.

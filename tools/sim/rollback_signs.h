@@ -1,0 +1,32 @@
+// What a machine shows when it has been rolled back with its memory. Nothing is really undone. But a snapshot could have
+// been taken at any earlier time, so a commit that begins after a sign must not have a tag that was in use before it.
+#pragma once
+
+#include <map>
+
+#include "platform/process.h"
+
+namespace wharf::sim {
+
+class World;
+
+class RollbackSigns {
+ public:
+  explicit RollbackSigns(World& world) : world_(world) {}
+
+  void give_one();
+  void check_commit(uint64_t tag, platform::Nanos began);
+
+  platform::Nanos date_ahead() const { return date_ahead_; }  // of the uptime
+  uint64_t reseeds() const { return reseeds_; }
+  uint64_t device_events() const { return device_events_; }
+
+ private:
+  World& world_;
+  platform::Nanos date_ahead_ = 0;
+  uint64_t reseeds_ = 0, device_events_ = 0;  // until the first new generation, the machine shows neither
+  std::map<uint64_t, platform::Nanos>
+      outdated_at_;  // by tag: the first sign since it was seen, if there has been one
+};
+
+}  // namespace wharf::sim
