@@ -85,10 +85,12 @@ bool add_last_at(Catalog& catalog, const ClockReading& moment, std::span<const i
     }
   };
   for (LogObject& log : catalog.logs()) {
-    const auto may_have_it = [&](int64_t setting) {
-      return log.name.times.has(moment.uptime.milliseconds + setting);
-    };
-    if (std::ranges::none_of(settings, may_have_it)) continue;
+    // The clock may have been set between its commits, so its two ends need not have one setting.
+    const auto date = [&](int64_t setting) { return moment.uptime.milliseconds + setting; };
+    const auto is_past_start = [&](int64_t setting) { return date(setting) > log.name.times.low; };
+    const auto is_before_end = [&](int64_t setting) { return date(setting) <= log.name.times.high; };
+    if (std::ranges::none_of(settings, is_past_start) || std::ranges::none_of(settings, is_before_end))
+      continue;
     if (const LogIndex* index = catalog.index_of(log)) for_each_span(*index, consider);
   }
   for (const auto& [name, head] : catalog.heads()) consider(head.last, head.reach);
