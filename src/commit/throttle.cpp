@@ -4,6 +4,7 @@
 
 #include "base/hooks.h"
 #include "checkpoint/load.h"
+#include "shared/waiter.h"
 
 namespace wharf {
 namespace {
@@ -29,9 +30,10 @@ void Throttle::before_commit(const Deadline& deadline, diag::Stopwatch& stopwatc
   const diag::InPhase phase(stopwatch, diag::Phase::log_room);
   wanted = deadline.nap(wanted);
   const Nanos began = platform::now();
+  Waiter waiter(log_.region()->for_checkpoints);
   for (Nanos waited = 0; waited < wanted; waited = platform::now() - began) {
     deadline.check_interrupted(log_.region().path(), "checkpoints to catch up with the log");
-    platform::sleep_for(std::min(wanted - waited, nap_max));
+    waiter.sleep(nap_max, Deadline(wanted - waited));
     wanted = std::min(wanted, delay());
   }
 }

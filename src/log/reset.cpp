@@ -2,6 +2,7 @@
 
 #include "base/hooks.h"
 #include "log/appender.h"
+#include "shared/waiter.h"
 
 namespace wharf {
 
@@ -15,6 +16,7 @@ bool Reset::raise(LogPosition horizon) const {
   PROTOCOL(region_, horizon <= target());
   if (!state_.horizon.raise(horizon)) return false;
   reached("checkpoint.after_reset");
+  Waiter::wake_all(region_->for_checkpoints);
   check_order();
   return true;
 }

@@ -4,6 +4,7 @@
 #include "log/twin.h"
 #include "shared/period.h"
 #include "shared/sighting.h"
+#include "shared/waiter.h"
 
 namespace wharf {
 namespace {
@@ -12,8 +13,6 @@ constexpr uint32_t zero_step_bytes = 256 << 10;
 constexpr uint32_t zero_steps_min = 4;  // in a small segment
 constexpr platform::Nanos keeper_patience = 8 * platform::millisecond;
 constexpr platform::Nanos keeper_nap = 100 * platform::microsecond;
-// All of a crowd may be waiting, and their looks would leave the keeper no processor.
-constexpr platform::Nanos keeper_nap_per_slot = platform::microsecond;
 
 // The value of Block::allocated once the segment has lost its space.
 uint64_t after_loss(uint64_t allocated) {
@@ -121,6 +120,7 @@ bool SegmentSpace::try_zero(uint32_t segment, uint32_t bytes, std::optional<Dire
     write_zeros(keeper, segment, begin, end);
   reached("segments.filled");
   pool_[segment].zeroed.store(end);
+  Waiter::wake_all(region_->for_zeros);
   return true;
 }
 
@@ -130,7 +130,7 @@ bool SegmentSpace::zero(uint32_t segment, uint32_t bytes, const Deadline& deadli
                         const WhileWaiting& while_waiting) const {
   Block& block = pool_[segment];
   Sighting sighting;
-  while (!try_zero(segment, bytes)) {
+  for (Waiter waiter(region_->for_zeros); !try_zero(segment, bytes);) {
     const Pair keeper = block.keeper.load();
     if (is_stalled(segment) || (allocated(segment) == 0 && pool_.announcers(segment) != 0)) return false;
     reached("segments.waits_for_zeros");
@@ -144,7 +144,7 @@ bool SegmentSpace::zero(uint32_t segment, uint32_t bytes, const Deadline& deadli
       }
       deadline.check(region_.path(), "the log to grow");
     }
-    platform::sleep_for(region_.is_large_crowd() ? keeper_nap_per_slot * region_.slot_count() : keeper_nap);
+    waiter.sleep(keeper_nap, Deadline(keeper_patience));
   }
   return true;
 }

@@ -45,10 +45,12 @@ TEST_F(LargeCrowd, NapsLongerWhileAnotherZeroesTheLog) {
       continue;
     block.zeroed.store(0);
     instrumented::on_step([&](std::string_view step) {
-      thread_local platform::Nanos first_look = 0;
+      thread_local platform::Nanos last_look = 0;
+      thread_local int looks = 0;
       if (step != "segments.waits_for_zeros") return;
-      if (first_look != 0) _exit(platform::now() - first_look >= members * platform::microsecond ? 0 : 1);
-      first_look = platform::now();
+      if (++looks == 3) _exit(platform::now() - last_look >= members * platform::microsecond ? 0 : 1);
+      region->for_zeros.wakings.fetch_add(members);  // as if all the others were waiting too
+      last_look = platform::now();
     });
     put_rows(database, "t", {{"k", "w"}});
     _exit(2);

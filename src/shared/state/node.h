@@ -6,7 +6,6 @@
 namespace wharf {
 
 // shared/bell.h. A death leaves a call that wakes nobody.
-using BellState = Atomic<uint32_t>;
 
 // NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding): fields that change together share a cache line
 struct NodeState {

@@ -28,6 +28,14 @@ class AtomicLogPoint {
   AtomicPair<LogPosition, CommitNumber> pair_;
 };
 
+using BellState = Atomic<uint32_t>;  // see shared/bell.h
+
+// shared/waiter.h. Both are hints, which anyone writes.
+struct WaitState {
+  BellState bell;
+  Atomic<uint32_t> wakings;
+};
+
 // Names one opening of the database by one process. Never 0, and never used again.
 using Incarnation = uint64_t;
 

@@ -31,7 +31,10 @@ bool Call::is_excused(const Error& error) const {
       if (std::string_view(error.what()).find("to take back a commit") != std::string_view::npos)
         return disk_failed || world_.scheduler.process().undo_met_damage_at >= start_;
       // A compaction says so only once it has done all else.
-      if (std::string_view(error.what()).find("keeps erased rows for the archive") != std::string_view::npos)
+      if (std::string_view(error.what()).find("keeps erased rows for the archive") !=
+              std::string_view::npos ||
+          std::string_view(error.what()).find("was left by another database or session") !=
+              std::string_view::npos)
         return true;
       // A checkpoint passes on the cause of a commit's doubt.
       if (std::string_view(error.what()).find("until its last commits are confirmed") ==

@@ -151,10 +151,12 @@ void Operations::compact() {
   world_.trace("compacts");
   const bool nobody_held_pages = unless(Errc::busy, "but for the pages held", [&] {
     unless(Errc::busy, "so no space was given back", [&] {
-      // That is said only once all else has been done.
+      // These are said only once all else has been done. Another file may have taken the first of the names for the log.
       unless(Errc::busy, "but its log keeps erased rows for the archive", [&] {
-        const CompactReport report = wharf::compact(database_, options);
-        if (report.file_bytes_after < report.file_bytes_before) world_.count("", "files_shortened");
+        unless(Errc::busy, "was left by another database or session", [&] {
+          const CompactReport report = wharf::compact(database_, options);
+          if (report.file_bytes_after < report.file_bytes_before) world_.count("", "files_shortened");
+        });
       });
     });
   });

@@ -1,0 +1,29 @@
+// Lets only a few processes open a database at once. Each call on a lock walks all the locks of its file, and an opener holds several.
+// So a herd of them would spend its time in the kernel, and leave none to a first opener that is recovering.
+//
+// A *seat* is a lock on one byte, and whoever finds none sleeps with no lock. Each short period of the clock has seats of its own, so one
+// that is paused in its seat holds up nobody for longer than that. All of this only saves time (journal/crowds-that-wait.md).
+#pragma once
+
+#include "attach/membership.h"
+#include "shared/deadline.h"
+
+namespace wharf {
+
+class Turnstile {
+ public:
+  explicit Turnstile(const platform::File& main) : main_(main) {}
+
+  // Before each attempt to attach, with the main file open for writing. It returns with a seat of this period, or at the deadline.
+  void pass(const Deadline& deadline);
+  void leave();
+
+ private:
+  bool try_sit(uint64_t tries);
+
+  const platform::File& main_;
+  platform::Nanos came_at_ = platform::now();
+  uint64_t seat_ = 0;  // its byte, or 0
+};
+
+}  // namespace wharf

@@ -1,0 +1,66 @@
+// What keeps a crowd from starving the work that it waits for. A busy machine only lowers the counts that these bound.
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <thread>
+
+#include "attach/turnstile.h"
+#include "shared/waiter.h"
+#include "support/temp_dir.h"
+#include "wharf/wharf.h"
+
+namespace wharf::test {
+namespace {
+
+using platform::millisecond;
+
+TEST(Waiters, LookAboutAsOftenInACrowdAsAFewWould) {
+  constexpr int crowd = 200, looks_to_learn_its_size = 8;
+  WaitState state{};
+  const platform::Nanos began = platform::now();
+  {
+    std::vector<std::jthread> threads;
+    threads.reserve(crowd);
+    while (threads.size() < crowd) {
+      threads.emplace_back([&] {
+        const Deadline deadline(500 * millisecond);
+        for (Waiter waiter(state); !deadline.passed();) waiter.sleep(millisecond, deadline);
+      });
+    }
+  }
+  const platform::Nanos milliseconds = (platform::now() - began) / millisecond;
+  EXPECT_GE(state.wakings.load(), 1);
+  EXPECT_LT(state.wakings.load(), 30 * milliseconds + crowd * looks_to_learn_its_size);  // polling makes 200
+}
+
+class Turnstiles : public testing::Test {
+ protected:
+  Turnstiles() { Database::open(dir_.file()); }
+
+  // As an opener that is paused just afterwards.
+  void pass(const Deadline& deadline) {
+    const platform::File& file =
+        files_.emplace_back(platform::File::open(dir_.file(), platform::Access::write).value());
+    Turnstile(file).pass(deadline);
+  }
+
+  TempDir dir_;
+  std::deque<platform::File> files_;
+};
+
+TEST_F(Turnstiles, AdmitAFewInEachPeriodThoughNobodyLeavesASeat) {
+  constexpr int openers = 20, seats = 4;
+  const platform::Nanos began = platform::now();
+  for (int opener = 0; opener < openers; ++opener) pass(Deadline(Deadline::forever));
+  const platform::Nanos periods_touched = (platform::now() - began) / (100 * millisecond) + 2;
+  EXPECT_LE(openers, seats * periods_touched);
+  Database::open(dir_.file()).table("opens beside them");
+}
+
+TEST_F(Turnstiles, LetAnOpenerThatMayNotWaitGoOnWithoutASeat) {
+  for (int opener = 0; opener < 40; ++opener) pass(Deadline(0));
+  EXPECT_NO_THROW(Database::open(dir_.file(), {.timeout = std::chrono::seconds(0)}));
+}
+
+}  // namespace
+}  // namespace wharf::test
