@@ -137,7 +137,8 @@ TEST_F(Outcome, TheTicketOfAnEmptyCommitIsNotTakenForMadeUp) {
                 _exit(database.stats().durable >= board_->ticket.position ? 0 : 1);
               }).succeeds());
   Database database = open();
-  EXPECT_NO_THROW(caught([&] { database.wait(board_->ticket); }, Errc::outcome_unknown));
+  EXPECT_NO_THROW(unrecorded(
+      "a doubt is right too", [&] { database.wait(board_->ticket); }, Errc::outcome_unknown));
 }
 
 TEST_F(Outcome, ATicketOutlivesCleanClosesAndTheCrashThatKeptItsCommit) {

@@ -87,7 +87,11 @@ class Bodies(DatabaseTest):
         self.assertEqual(self.rows(), {})
 
         # Finished work may go on holding it.
-        self.db.update(lambda txn: kept.append(txn) or loop.run_until_complete(write(txn)))
+        def finish(txn):
+            kept.append(txn)
+            loop.run_until_complete(write(txn))
+
+        self.db.update(finish)
         self.assertEqual(self.rows(), {b"first": b"half", b"second": b"half"})
 
     def test_other_results_are_returned(self):

@@ -360,7 +360,9 @@ TEST_F(Output, ATeammatesLinkLeadsOnlyToThatTeammatesDirectory) {
   }
   const auto restores = [&](const std::string& target) {
     const auto work = [&] { restore({file("full")}, file(target)); };
-    EXPECT_TRUE(Child([&] { become_user(alice), caught(work, Errc::invalid_argument); }).succeeds());
+    EXPECT_TRUE(Child([&] {
+                  become_user(alice), unrecorded("a refusal is right too", work, Errc::invalid_argument);
+                }).succeeds());
     return fs::remove(file(target));
   };
   EXPECT_FALSE(restores("way/db"));
