@@ -16,3 +16,6 @@ A watch that is under way still goes by stamps when a checkpoint overtakes it, s
 
 **Cost.** A call whose position is not the newest reads one more stretch of the log, of 1 KiB as a rule. A position that a checkpoint has passed now always gives `possible`, where before it did so only if a neighbour had changed.
 A session that has not yet committed also trusts the end of the last commit, so a watcher that polls a closed database stays quiet.
+
+**What is left.** If two histories give out the very same number, no call that takes a bare position can tell them apart. Each session starts at one of 4,096 generations, so two that go on from one state, with commits of the same sizes, do that about once in 4,096 times.
+A wider choice would use up the positions, and soon take them past the 53 bits that a JSON reader keeps. It stays a known issue, with the script `operator/watch-trusts-another-historys-equal-position`. A ticket's token is exact.
