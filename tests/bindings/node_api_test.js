@@ -10,7 +10,7 @@ const { tmpdir } = require('node:os');
 const { join } = require('node:path');
 const { Readable } = require('node:stream');
 const { test } = require('node:test');
-const { promisify } = require('node:util');
+const { inspect, promisify } = require('node:util');
 const { Worker } = require('node:worker_threads');
 
 const packageFolder = process.argv[2];
@@ -195,6 +195,17 @@ testOnDatabase('a body that leaves a promise pending or rejected commits nothing
   assert.deepEqual(keysIn(fixture), []);
   await db.update((txn) => ['<pending>'].forEach(async (key) => txn.put(table, key, '') ?? key));
   assert.deepEqual(keysIn(fixture), ['<pending>']);
+});
+
+testOnDatabase("a body's pending promise is seen in a program that inspects in colour", async (fixture) => {
+  const { db, table } = fixture;
+  inspect.defaultOptions.colors = true;
+  const update = db.update((txn) => {
+    txn.put(table, 'first', 'half');
+    new Promise(() => {});
+  });
+  await assert.rejects(update, /nothing was committed/).finally(() => (inspect.defaultOptions.colors = false));
+  assert.deepEqual(keysIn(fixture), []);
 });
 
 testOnDatabase(

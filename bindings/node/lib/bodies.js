@@ -19,9 +19,10 @@ function runNow(work, argument, view) {
   }
 }
 
-// Only `inspect` tells a promise's state at once.
+// Only `inspect` tells a promise's state at once. A program can change its defaults.
 function isUnfulfilled(promise) {
-  return /^[^{]*\{\s*<(pending|rejected)>/.test(inspect(promise, { depth: 0, customInspect: false }));
+  const text = inspect(promise, { depth: 0, customInspect: false, colors: false, sorted: false });
+  return /^[^{]*\{\s*<(pending|rejected)>/.test(text);
 }
 
 // An async function that has reached an `await`, or has thrown, has done only part of its writes, whether or not the
