@@ -207,8 +207,8 @@ Ref run_body(PyObject* body, Transaction& transaction, PyObject* item) {
   Ref result = item != nullptr ? call_back(body, {lent, item}) : call_back(body, {lent});
   // Seldom does anything still hold the transaction. It may be a coroutine or a task, with writes yet to make.
   if (Py_REFCNT(lent) > 1 && Holder::of(lent).writer != nullptr)
-    own(PyObject_CallMethod(own(PyImport_ImportModule("wharf._loose_ends")).get(), "refuse", "OO", lent,
-                            marker.get()));
+    own(PyObject_CallMethod(own(PyImport_ImportModule("wharf._loose_ends")).get(), "refuse", "OOO", lent,
+                            body, marker.get()));
   return result;
 }
 

@@ -72,10 +72,15 @@ class Bodies(DatabaseTest):
             start(write(txn))
             gc.collect()
 
+        def start_a_method_in_a_busy_body(txn):
+            start(Store(txn).save())
+            gc.collect()
+
         loose_ends = [
             lambda txn: start(write(txn)),
             lambda txn: start(Store(txn).save()),
             start_in_a_busy_body,
+            start_a_method_in_a_busy_body,
             lambda txn: kept.append(loop.create_task(write(txn))),
             lambda txn: [(txn.put(table, key, b"") for key in [b"second"])],
         ]
@@ -93,6 +98,33 @@ class Bodies(DatabaseTest):
 
         self.db.update(finish)
         self.assertEqual(self.rows(), {b"first": b"half", b"second": b"half"})
+
+    def test_older_work_may_hold_an_object_in_which_a_body_keeps_its_transaction(self):
+        db, table = self.db, self.table
+
+        class Store:
+            def __init__(self, collects):
+                self.collects = collects
+
+            def write(self, txn):
+                self.txn = txn
+                txn.put(table, b"key", b"value")
+                if self.collects:
+                    gc.collect()
+
+            def save(self):
+                db.update(lambda txn: self.write(txn))
+
+        async def handle(store):
+            store.save()
+            await asyncio.to_thread(db.update, store.write)
+
+        async def serve(store):
+            await asyncio.gather(*[handle(store) for _ in range(3)])
+
+        for collects in False, True:
+            asyncio.run(serve(Store(collects)))
+        self.assertEqual(self.rows(), {b"key": b"value"})
 
     def test_other_results_are_returned(self):
         for result in [1], iter([1]), range(1), int, self.db:

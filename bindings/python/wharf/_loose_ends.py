@@ -2,20 +2,25 @@
 
 import gc
 import inspect
-from collections.abc import Iterator
+from collections.abc import Sequence
 from types import AsyncGeneratorType, CoroutineType, FunctionType, GeneratorType, ModuleType
 
 _STEPS_MAX = 3  # from a coroutine to the transaction, as through `self` and its dictionary
+_STEPS_FROM_BODY_MAX = 8  # the same, through the closures that wrap a method
 _REFERENTS_MAX = 256  # a larger object is taken for data, and is not searched
 
 
-def _made_since(marker: object) -> Iterator[object]:
-    """Those objects, and some older ones. A whole heap takes long to list."""
-    for generation in range(3):
-        objects = gc.get_objects(generation)
-        yield from objects
-        if id(marker) in map(id, objects):
-            return
+def _made_since(marker: object) -> tuple[list[object], bool]:
+    """Those objects, and whether older ones are among them. A collection loses the order of their making."""
+    found: list[object] = []
+    for generation in range(3):  # a whole heap takes long to list
+        found += gc.get_objects(generation)
+        ids = list(map(id, found))
+        if id(marker) in ids:
+            if generation == 0:
+                return found[ids.index(id(marker)):], False
+            break
+    return found, True
 
 
 def _is_unfinished(work: object) -> bool:
@@ -27,19 +32,29 @@ def _is_unfinished(work: object) -> bool:
     return type(work) is GeneratorType and inspect.getgeneratorstate(work) == inspect.GEN_CREATED
 
 
-def _leads_to(holder: object, txn: object, steps: int) -> bool:
-    if holder is txn:
-        return True
-    if steps == 0 or issubclass(type(holder), (type, ModuleType)):
-        return False
+def _held_by(holder: object) -> Sequence[object]:
+    if issubclass(type(holder), (type, ModuleType)):
+        return ()
     held = (holder.__closure__ or ()) if type(holder) is FunctionType else gc.get_referents(holder)
-    return len(held) <= _REFERENTS_MAX and any(_leads_to(each, txn, steps - 1) for each in held)
+    return held if len(held) <= _REFERENTS_MAX else ()
 
 
-def refuse(txn: object, marker: object) -> None:
+def _leads_to(holder: object, txn: object, steps: int) -> bool:
+    reached = {id(holder): holder}
+    for _ in range(steps):
+        reached = {id(held): held for each in reached.values() for held in _held_by(each)}
+        if id(txn) in reached:
+            return True
+    return False
+
+
+def refuse(txn: object, body: object, marker: object) -> None:
     """Raise TypeError if there is any. `marker` is a container that was made just before the body ran."""
-    for work in _made_since(marker):
-        if _is_unfinished(work) and _leads_to(work, txn, _STEPS_MAX):
+    objects, has_older = _made_since(marker)
+    # A body may keep its transaction in `self`, which the caller's own coroutine holds too.
+    steps = 1 if has_older and _leads_to(body, txn, _STEPS_FROM_BODY_MAX) else _STEPS_MAX
+    for work in objects:
+        if _is_unfinished(work) and _leads_to(work, txn, steps):
             raise TypeError(
                 f"the body gave its transaction to {work!r}, which has not finished, so nothing was "
                 "committed; pass a plain function that has done its work when it returns"
