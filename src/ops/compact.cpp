@@ -25,6 +25,7 @@
 #include "ops/page_runs.h"
 #include "ops/scrubber.h"
 #include "shared/confirmed.h"
+#include "shared/node.h"
 #include "tree/catalog.h"
 #include "tree/leaks.h"
 #include "tree/writer.h"
@@ -102,8 +103,9 @@ class Compaction {
  private:
   const Region& region() const { return pager_.log().region(); }
 
-  // The last close keeps the log for an archive that is behind.
+  // The last close keeps the log for an archive that is behind. A status can outlast its database, as after a restore over that.
   void await_archives(CommitNumber commit) {
+    if (node_settings(region()).keep_kib == 0) return;
     std::optional<archive::Lag> lag;
     comes_true("an archive", [&] {
       lag = archive::find_lag(pager_.files().main().path(), commit);

@@ -139,6 +139,17 @@ TEST_F(Archivers, ACompactionWaitsForOneThatIsAtWork) {
   expect_restores(erased);
 }
 
+TEST_F(Archivers, ACompactionAsksNoneForADatabaseThatKeepsNoLog) {
+  write();
+  take_base();
+  database_.reset();
+  expect_command({"restore", path_, "--archive", place_, "--replace"}, 0);
+  write(20);
+  compact(database());
+  database_.reset();
+  EXPECT_FALSE(fs::exists(path_ + "-commits"));
+}
+
 TEST_F(Archivers, ACompactedDatabaseKeepsItsLogUntilEveryArchiveHasIt) {
   const std::string other_place = directory_.file("other");
   write();
