@@ -81,6 +81,8 @@ In one run `a` runs on while its standby `b` is down. Lagging standbys promise t
 
 `a` stops as soon as it reaches a host that knows, and is shut from its next start. Its commits are never overwritten.
 
+A copy of `a`'s files that is started under `a`'s name is the same case. If `a` is cut off, the copy and the standbys see exactly what they would see had `a` been moved, and a moved primary must open.
+
 ### A whole machine is put back to before its quorum
 
 Its disks, with every mark, are byte for byte those of a run in which no quorum was ever made, and there the database must answer with no relay and no network. Only something from outside the image can know better.

@@ -206,7 +206,11 @@ std::string promote(const Target& target, bool accepts_loss) {
     return force_promotion(target, *enrolment);
   }
   return carry_out(target, accepts_loss ? order::promote : order::take_over, [&](LaggingHost& host) {
-    return host.promote(accepts_loss) +
+    if (!accepts_loss)
+      throw Refused(
+          "with no relay, this host cannot tell whether it has every commit; start its relay, or give "
+          "--accept-loss");
+    return host.promote(true) +
            " Unless a program keeps it open, it takes commits once its relay runs and each other host has "
            "answered or is removed.";
   });

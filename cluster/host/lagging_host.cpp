@@ -1,5 +1,6 @@
 #include "host/lagging_host.h"
 
+#include "base/checksum.h"
 #include "base/hooks.h"
 #include "base/scope_exit.h"
 #include "files/quorum_file.h"
@@ -8,6 +9,10 @@ namespace wharf::cluster {
 namespace {
 
 constexpr Time retry_gap = std::chrono::milliseconds(100);
+
+uint64_t path_checksum_of(const RealEngine& engine) {
+  return checksum(engine.pager().files().main().path().text());
+}
 
 }  // namespace
 
@@ -38,6 +43,7 @@ void LaggingHost::look() {
     }
     next.list = decode_host_list(bytes, next.last.epoch);
     next.leads = engine_.confirms_alone() || is_suspended();
+    next.was_moved = next.record.path_checksum && next.record.path_checksum != path_checksum_of(engine_);
     has_read_marks_ = true;
   }
   state_ = std::move(next);
@@ -92,6 +98,7 @@ void LaggingHost::note_version(uint64_t version) {
   }
   record_.change([&](HostRecord& record) {
     record.list_version = version;
+    if (engine_.has_history()) record.path_checksum = path_checksum_of(engine_);
     if (!state_.list) return;
     record.old_hosts.clear();
     record.old_epochs.clear();

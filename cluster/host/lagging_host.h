@@ -28,6 +28,9 @@ class LaggingHost final : public RollCallHost {
   // These are as of the last `tend`.
   bool leads() const { return state_.leads; }
   bool is_successor() const { return machine_.is_successor(state_); }
+  std::optional<Name> silent_predecessor(Time since) const {
+    return machine_.silent_predecessor(state_, since);
+  }
   HostList hosts() const { return known_hosts(state_.list, state_.record, state_.last.epoch); }
   std::vector<std::string> problems(Time now) const { return machine_.problems(state_, now); }
   std::string obstacles(Time now) const { return machine_.obstacles(state_, now); }

@@ -376,6 +376,21 @@ std::string Service::answer(const std::string& request, bool is_trusted) try {
   return order::refused + std::string(error.what());
 }
 
+// A switch may have been called off while this host was away, and its files would not show that.
+void Service::await_predecessor() {
+  const Time since = steady_now();
+  for (tend_lagging(since); lagging_.is_successor(); tend_lagging(steady_now())) {
+    const std::optional<Name> silent = lagging_.silent_predecessor(since);
+    if (!silent) return;
+    if (steady_now() > since + drain_max)
+      throw Refused(
+          "'" + *silent +
+          "' does not confirm that it is still a standby, so it may have commits that this host lacks. "
+          "Start its relay, or give --accept-loss, which loses nothing if no host was promoted since");
+    relay_.turn();
+  }
+}
+
 std::string Service::promote(bool accepts_loss) {
   const Status status = relay_.node().status();
   if (accepts_loss && !lagging_.is_successor() && status.role == Role::standby &&
@@ -388,6 +403,7 @@ std::string Service::promote(bool accepts_loss) {
     put_up_with([&] { take_up_etcd({}, engine_.database_id()); });  // or else once it finds the record
     return "This host has founded the quorum, and takes commits once a second host has joined.";
   }
+  if (!accepts_loss) await_predecessor();
   std::string text = lagging_.promote(accepts_loss);
   try {
     relay_.ring();

@@ -46,6 +46,7 @@ class Service {
   std::string answer(const std::string& request, bool is_trusted);
   HostReport report();
   std::string promote(bool accepts_loss);
+  void await_predecessor();
   std::string demote(const Name& successor);
   void put_up_with(const std::function<void()>& work);
 

@@ -182,7 +182,7 @@ void check_greeting(const Greeting& ours, const Greeting& theirs) {
   // All nodes share the key, so TLS alone would let a connection be turned back to its maker, or to a third node.
   if (theirs.from == ours.from && theirs.address == ours.address)
     throw ReachedItself("it has this node's own name and address");
-  if (theirs.from == ours.from) throw Refused("its name is this node's own; give one of them another --name");
+  if (theirs.from == ours.from) throw Namesake(theirs.standing);
   check_name(host_of(theirs.from));
   if (ours.to.empty()) {
     if (theirs.to != the_primary) expect("it wants to reach", theirs.to, ours.from);

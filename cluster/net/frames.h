@@ -31,7 +31,7 @@ struct Greeting {
   std::string address;       // at which others reach it
   Standing standing{};       // all zeros if etcd elects the primary
   std::string etcd;          // its URLs, with commas between them, if that elects the primary instead
-  bool has_primary = false;  // it leads a quorum, or has lately heard a host that does
+  bool has_primary = false;  // it leads a quorum, or has lately heard the primary that it follows
   uint64_t last_epoch = 0;   // of its log; 0 if it has none
   uint64_t message_kinds = std::variant_size_v<Message>;
 
@@ -47,6 +47,14 @@ Message decode_message(std::string_view body);
 // A relay has dialled its own address.
 struct ReachedItself : Refused {
   using Refused::Refused;
+};
+
+// Another relay has this one's name. If both lead, one's files are a copy of the other's.
+struct Namesake : Refused {
+  explicit Namesake(const Standing& theirs)
+      : Refused("its name is this node's own; give one of them another --name"), standing(theirs) {}
+
+  Standing standing;
 };
 
 // The peer has the cluster's key, and is of a release that cannot work with this one.

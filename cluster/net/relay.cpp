@@ -260,6 +260,12 @@ Standing Relay::standing() const {
   return own;
 }
 
+bool Relay::has_primary() const {
+  if (!fixed_) return elected_ && elected_->has_primary(steady_now());
+  const Status status = fixed_->status();
+  return status.role == Role::standby && steady_now() - status.heard_at < options_.settings.silence;
+}
+
 void Relay::add_link(Descriptor socket, const Name& peer, const std::string& address) {
   Greeting greeting{.database = options_.database,
                     .page_format = options_.page_format,
@@ -267,7 +273,7 @@ void Relay::add_link(Descriptor socket, const Name& peer, const std::string& add
                     .to = peer,
                     .address = options_.address,
                     .standing = standing(),
-                    .has_primary = elected_ && elected_->has_primary(steady_now()),
+                    .has_primary = has_primary(),
                     .last_epoch = engine_.last().epoch};
   for (const std::string& url : options_.etcd.endpoints)
     greeting.etcd += (greeting.etcd.empty() ? "" : ",") + url;
@@ -326,7 +332,7 @@ bool Relay::is_of_our_kind(const Link& link, const Greeting& theirs) {
   if (theirs.from == an_inquirer) return false;
   if (fixed_ && host_ != nullptr && !is_spare(theirs.from)) {
     host_->hear({theirs.from, theirs.address, link.was_dialled ? link.address : "", theirs.standing,
-                 !theirs.etcd.empty(), link.made_at});
+                 !theirs.etcd.empty(), link.made_at, theirs.has_primary});
   }
   if (leads && link.looks_for_rival && !theirs.etcd.empty()) rival_ = theirs;
   if (link.looks_for_rival || (theirs.to == the_primary && theirs.standing.leads)) return false;
@@ -419,6 +425,9 @@ void Relay::attempt(Link& link, const std::function<void()>& work) try {
   if (!link.is_closed) work();
 } catch (const Refused& refused) {
   if (dynamic_cast<const OtherVersion*>(&refused) != nullptr) met_other_version_at_ = steady_now();
+  if (const auto* namesake = dynamic_cast<const Namesake*>(&refused);
+      namesake != nullptr && fixed_ && host_ != nullptr)
+    host_->hear({options_.name, "", "", namesake->standing, false, link.made_at});
   if (fixed_ && dynamic_cast<const ReachedItself*>(&refused) != nullptr) {
     if (link.was_dialled) led_here_at_[link.address] = steady_now();
     if (link.was_dialled && host_ != nullptr)

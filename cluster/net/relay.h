@@ -117,6 +117,7 @@ class Relay {
   bool is_of_our_kind(const Link& link, const Greeting& theirs);
   void admit(Link& link, const Greeting& theirs);
   Standing standing() const;
+  bool has_primary() const;
   [[noreturn]] static void turn_away(Link& link, const std::string& cause);
   void carry_out(const Output& output);
   Link* link_to(const Name& peer);

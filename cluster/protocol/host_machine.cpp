@@ -39,6 +39,8 @@ std::string flaw_in(const Answer& answer, const HostState& state, const HostList
   const bool is_stranger = list.is_stored() && !list.has_member(answer.from);
   if (answer.is_in_quorum) return "is in a quorum of this database";
   if (theirs.leads) return "has yet to step down";
+  if (answer.has_primary && !state.is_open && theirs.epoch == state.last.epoch)
+    return "follows another copy of this primary";  // since a shut one serves nobody
   if (!theirs.is_sure && !is_stranger) return "has an empty disk, or one that may have been put back";
   const bool is_behind =
       theirs.epoch == state.last.epoch ? theirs.number <= state.last.number : list.has_replaced(theirs.epoch);
@@ -60,7 +62,7 @@ HostList known_hosts(const std::optional<HostList>& stored, const HostRecord& re
 }
 
 void HostMachine::hear(const Answer& answer) {
-  if (answer.from != options_.name) by_name_[answer.from] = answer;
+  if (answer.from != options_.name || answer.standing.leads) by_name_[answer.from] = answer;
   if (!answer.dialled.empty()) by_address_[answer.dialled] = answer;
 }
 
@@ -90,6 +92,8 @@ const Answer* HostMachine::later_primary(const HostState& state, const HostList&
   for (const auto& [name, answer] : by_name_) {
     const Standing& theirs = answer.standing;
     if (theirs.epoch > own) return &answer;
+    if (name == options_.name && state.is_open && !theirs.is_open)
+      continue;  // a copy of this host, which gives way
     if (theirs.leads && !list.has_replaced(theirs.epoch) && (theirs.epoch == own || called_epoch_ != own))
       return &answer;
   }
@@ -157,7 +161,7 @@ std::vector<std::string> HostMachine::addresses_to_ask(const HostState& state, T
 }
 
 bool HostMachine::is_sure(const HostState& state) {
-  return state.has_history && version_had(state) && !was_put_back(state);
+  return state.has_history && version_had(state) && !was_put_back(state) && !state.was_moved;
 }
 
 bool HostMachine::is_own(const std::string& address) const {
@@ -266,6 +270,18 @@ bool HostMachine::is_successor(const HostState& state) const {
   const auto is_later = [&](const auto& each) { return each.second.standing.epoch > state.last.epoch; };
   return own != nullptr && own->state == State::successor && is_sure(state) &&
          std::ranges::none_of(by_name_, is_later);
+}
+
+std::optional<Name> HostMachine::silent_predecessor(const HostState& state, Time since) const {
+  for (const ListedHost& host : hosts_of(state).hosts) {
+    if (host.state != State::primary) continue;
+    const auto found = by_name_.find(host.name);
+    if (found == by_name_.end()) return host.name;
+    const Standing& theirs = found->second.standing;
+    if (found->second.asked_at < since || theirs.leads || !theirs.is_sure || theirs.epoch != state.last.epoch)
+      return host.name;
+  }
+  return std::nullopt;
 }
 
 bool HostMachine::knows_of(const HostState& state, const std::string& name_or_address) const {

@@ -31,6 +31,7 @@ struct HostState {
   std::optional<HostList> list;
   HostRecord record;
   std::optional<uint64_t> marked_version;  // as HostRecord::list_version, from outside the database's folder
+  bool was_moved = false;                  // since it last led or followed
   Status status;                           // of its FixedNode
 };
 
@@ -68,6 +69,8 @@ class HostMachine {
   HostRecord remove_later(const HostState& state, const std::string& name_or_address) const;
 
   bool is_successor(const HostState& state) const;
+  // For a successor: the host that named it, unless that has answered since then that it has not been promoted again.
+  std::optional<Name> silent_predecessor(const HostState& state, Time since) const;
   bool knows_of(const HostState& state, const std::string& name_or_address) const;
 
  private:

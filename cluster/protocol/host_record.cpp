@@ -95,6 +95,7 @@ void for_each_field(auto& record, const auto& visit) {
   visit("name", record.name);
   visit("address", record.address);
   visit("list-version", record.list_version);
+  visit("path-checksum", record.path_checksum);
   visit("lost", record.lost);
   visit("lost-in-version", record.lost_in_version);
   visit("old-host", record.old_hosts);

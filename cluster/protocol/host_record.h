@@ -37,6 +37,8 @@ struct HostRecord {
 
   // The version of the host list that its files have had. Files with a lower one were put back. None until it has led or followed.
   std::optional<uint64_t> list_version;
+  std::optional<uint64_t>
+      path_checksum;  // of where they were then. At another path, no mark shows a later version
   // Names and addresses that the operator called lost while the list could not be changed. They are void once it has changed.
   std::set<std::string> lost;
   uint64_t lost_in_version = 0;

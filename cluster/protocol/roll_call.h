@@ -24,7 +24,8 @@ struct Answer {
   std::string dialled;  // empty if it was the one to dial
   Standing standing;
   bool is_in_quorum = false;
-  Time asked_at{};  // when the connection was made
+  Time asked_at{};           // when the connection was made
+  bool has_primary = false;  // it follows one, and has lately heard it
 };
 
 // The host, as the loop sees it.

@@ -283,6 +283,21 @@ TEST_F(Standbys, OnlyTheNamedSuccessorIsPromotedWithoutAcceptingLossAndOnlyOnce)
   b_.expect_command({"promote"}, 2, "--accept-loss");
 }
 
+TEST_F(Standbys, ASuccessorMustAcceptLossIfItCannotSeeThatThePrimaryHasNotGoneOn) {
+  start_and_await({&b_});
+  a_.await_status(0, "b at");
+  a_.expect_command({"demote", "--to", "b"}, 0, "'b' has them all");
+  b_.kill();
+  a_.expect_command({"promote", "--accept-loss"}, 0, "is the primary now");
+  workload_.write(primary_);
+  a_.kill();
+  b_.expect_command({"promote"}, 2, "--accept-loss");
+  b_.start();
+  b_.await_status(1, "b at");
+  b_.expect_command({"promote"}, 2, "'a' does not confirm");
+  EXPECT_FALSE(glance_at(b_.path()).confirms_alone);
+}
+
 TEST_F(Standbys, ASuccessorThatLacksTheLastCommitMustAcceptLoss) {
   a_.relay_options.insert(a_.relay_options.end(), {"--failover-after", "60"});
   start_and_await({&b_});
@@ -527,6 +542,47 @@ TEST_F(ReturningPrimary, DoesNotCountAStandbyWhoseFolderWasPutBackToBeforeItsPro
   for (Site* host : {&a_, &b_, &c_}) host->start();
   a_.await_status(1, "it waits for b (which has an empty disk, or one that may have been put back)");
   expect_held();
+}
+
+TEST_F(ReturningPrimary, DoesNotCountAStandbyWhoseFolderWasPutBackAtAnotherPath) {
+  Site restored("b", key_);
+  copy_files(folder_of(b_), folder_of(restored));
+  b_.expect_command({"promote", "--accept-loss"}, 0, "is the primary now");
+  restored.trade_addresses(b_);
+  restored.relay_options = b_.relay_options;
+  for (Site* host : {&a_, &restored, &c_}) host->start();
+  a_.await_status(1, "it waits for b (which has an empty disk, or one that may have been put back)");
+  expect_held();
+  a_.expect_command({"remove", "b"}, 0, "forgotten");
+  restored.await_status(0, "following");
+}
+
+TEST_F(ReturningPrimary, ACopyOfItStaysShutWhileItsStandbysFollowTheOriginal) {
+  Site copy("a", key_);
+  copy_files(folder_of(a_), folder_of(copy));
+  // Or else a standby could be too long unheard on a busy machine.
+  for (Site* host : {&a_, &b_, &c_}) {
+    host->relay_options.insert(host->relay_options.end(), {"--failover-after", "60"});
+    host->start();
+  }
+  for (Site* host : {&b_, &c_}) host->await_status(0, "following");
+  copy.start();
+  copy.await_status(1, "b (which follows another copy of this primary)");
+  expect_held(copy);
+  EXPECT_EQ(error_of_a_write(a_), std::nullopt);
+}
+
+TEST_F(ReturningPrimary, GivesWayToACopyOfItThatWaitsForTheSameStandbys) {
+  Site copy("a", key_);
+  copy_files(folder_of(a_), folder_of(copy));
+  copy.relay_options = a_.relay_options;
+  for (Site* host : {&a_, &copy}) host->start();
+  await("one of the two to step down",
+        [&] { return !glance_at(a_.path()).confirms_alone || !glance_at(copy.path()).confirms_alone; });
+  copy.stop();
+  for (Site* host : {&b_, &c_}) host->start();
+  a_.expect_command({"promote", "--accept-loss"}, 0, "is the primary");
+  a_.await_status(0, "c at");
 }
 
 TEST_F(ReturningPrimary, StaysShutIfItsOwnFolderWasPutBack) {
