@@ -8,6 +8,7 @@
 #include <filesystem>
 #include <mutex>
 #include <utility>
+#include <vector>
 
 #include "api/for_bindings.h"
 #include "common/environment.h"
@@ -82,6 +83,18 @@ std::optional<Database> take_database(Handle::Shared& shared) {
   return std::exchange(shared.database, std::nullopt);
 }
 
+// This process's open handles of that file. Readers have their own, which come first, since only a writer's close can make it whole.
+std::vector<std::shared_ptr<Handle::Shared>> open_handles_of(const Handle::Entry& own) {
+  std::vector<std::shared_ptr<Handle::Shared>> found;
+  const std::lock_guard lock(registry().mutex);
+  for (const Handle::Entry& entry : registry().entries) {
+    if (entry.file == own.file && entry.path == own.path && entry.shared->database &&
+        std::ranges::find(found, entry.shared) == found.end())
+      found.insert(entry.read_only ? found.begin() : found.end(), entry.shared);
+  }
+  return found;
+}
+
 }  // namespace
 
 Handle::Handle(MainFile& file, const char* path, int flags) {
@@ -147,7 +160,7 @@ void Handle::check_has_its_name() const {
                 entry_->path + ": is no longer the file that this connection opened; open it again");
 }
 
-// Only a last close may mark the file as whole, so this closes the handle and opens another. It keeps one that it could
+// Only a last close may mark the file as whole, so this closes the handles and opens another. It keeps those that it could
 // not open again, as after the program has given up its rights.
 bool Handle::try_make_whole() const {
   const auto is_whole = [&] {
@@ -157,9 +170,13 @@ bool Handle::try_make_whole() const {
   if (is_empty() || is_whole()) return true;
   const std::filesystem::path folder = std::filesystem::path(entry_->path).parent_path();
   if (file_at(entry_->path) != entry_->file || eaccess(entry_->path.c_str(), R_OK | W_OK) != 0 ||
-      eaccess(folder.c_str(), W_OK | X_OK) != 0 || database().attachments().size() > 1)
+      eaccess(folder.c_str(), W_OK | X_OK) != 0)
     return false;
-  if (std::optional<Database> closing = take_database(*entry_->shared)) closing->close();
+  const std::vector<std::shared_ptr<Shared>> handles = open_handles_of(*entry_);
+  if (database().attachments().size() > handles.size()) return false;
+  for (const std::shared_ptr<Shared>& shared : handles) {
+    if (std::optional<Database> closing = take_database(*shared)) closing->close();
+  }
   return is_whole();
 }
 

@@ -209,6 +209,21 @@ TEST_F(Sql, AfterACheckpointTheMainFileAloneIsAWholeCopy) {
   }
 }
 
+TEST_F(Sql, AnIdleReadOnlyConnectionHoldsUpNoCheckpoint) {
+  SqlConnection sql = connect(), reader("file:" + dir_.file() + "?mode=ro");
+  for (int64_t round = 1; round <= 3; ++round) {
+    sql.run("update t set n = n + 1");
+    reader.run("begin");
+    EXPECT_EQ(reader.number("select sum(n) from t"), round * 1000);
+    EXPECT_EQ(code_of(sql, "pragma wal_checkpoint(truncate)"), SQLITE_BUSY);
+    reader.run("commit");
+    ASSERT_EQ(code_of(sql, "pragma wal_checkpoint(truncate)"), SQLITE_OK);
+    const std::string copy = dir_.file("copy" + std::to_string(round));
+    std::filesystem::copy_file(dir_.file(), copy);
+    EXPECT_EQ(SqlConnection(copy).number("select sum(n) from t"), round * 1000);
+  }
+}
+
 TEST_F(Sql, ACheckpointThatCannotMakeTheFileWholeSaysSo) {
   SqlConnection sql = connect();
   sql.run("update t set n = 1");
