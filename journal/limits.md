@@ -99,3 +99,13 @@ Wharf notices a restore once any link has carried a message or timed out, which 
 
 That anyone who may read the main file can lock it, and so hold up opens, has no such proof. A lock file that only writers can open would cure it, but its deletion could let two sets of writers run at once.
 That trades a stop for a loss, so it was not built, and the row stays among the known stops.
+
+### A machine that is rolled back and commits before any sign
+
+This is still a bug, and no limit. Let a snapshot with memory be taken after commit *n*, and let the restored machine make *j* commits before it [sees a sign](rollbacks.md), counting any that was already built.
+Then the tickets and points of the undone commits *n* + 1 to *n* + *j* can be confirmed, and an increment can be built on a backup that was taken among those positions of the log. No others can: the next commit stores a new tag and ends the old epoch at *n* + *j*.
+If no sign ever comes, *j* grows until the session ends.
+
+No better sign can close that. Until something from outside reaches it, the restored machine has the same state and inputs as the first run had, and so gives the same names to its commits.
+But the processor's random numbers are such an input, so random bits in each commit would tell the two apart, and [that cure](rollbacks.md#random-bits) was not built.
+Only its own remainder has a proof. The snapshot can fall before any commit, so to refuse an undone ticket with a chance of 1 - 2^-*b*, the database must keep *b* bits for every commit that it still answers for.

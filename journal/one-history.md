@@ -36,7 +36,7 @@ lost positions. So each opening and both marks carry the inherited end. Two plan
 ## What cannot be fixed
 
 A machine that is rolled back with its memory, while the database is open, is in exactly the state that it was in before. Its next commit gets the same tag and number as the one
-that was undone. Only something from outside the snapshot could tell the two apart, and the engine has nothing of the kind.
+that was undone. Only something from outside the snapshot could tell the two apart, and the engine had nothing of the kind. [It now looks for signs](rollbacks.md).
 
 ## For standbys
 

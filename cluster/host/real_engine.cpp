@@ -123,12 +123,13 @@ void RealEngine::note_lost_link() {
   renew_epoch_if_due();
 }
 
-// A link that keeps failing must not push older epochs out of the history within hours.
+// A link that keeps failing must not push older epochs out of the history within hours. So after a burst, the next waits.
 void RealEngine::renew_epoch_if_due() {
+  constexpr platform::Nanos interval = 60 * platform::second, burst = 32;
   if (!has_lost_link_ || !has_history() || platform::now() < next_renewal_) return;
   renew_epoch(pager().log().region());
   has_lost_link_ = false;
-  next_renewal_ = platform::now() + 60 * platform::second;
+  next_renewal_ = std::max(next_renewal_, platform::now() - burst * interval) + interval;
 }
 
 // Pages arrive without the flags that the root needs for them. Any snapshot looks for that.

@@ -130,7 +130,7 @@ class RealEngine final : public Engine {
   bool has_quorum_ = false;
   bool is_draining_ = false;
   bool has_lost_link_ = false;  // as a primary, since it last began an epoch for that
-  platform::Nanos next_renewal_ = 0;
+  platform::Nanos next_renewal_ = INT64_MIN;
   std::function<void()> end_spare_ = [] {};
   replica::GiveRights give_rights_;
   std::function<void()> ring_;

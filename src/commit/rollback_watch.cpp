@@ -72,8 +72,9 @@ void RollbackWatch::check_generation(const Region& region, platform::Nanos uptim
   const bool is_reseeded = reseeds != state.reseeds.load();
   const bool awaits_event =
       looked_at - static_cast<platform::Nanos>(state.reseeded_at.load()) < event_delay_max;
-  if ((is_reseeded || awaits_event) && events != state.device_events.load()) renew_epoch(region);
-  if (is_reseeded) state.reseeded_at.store(uptime);
+  const bool has_event = events != state.device_events.load();
+  if ((is_reseeded || awaits_event) && has_event) renew_epoch(region);
+  if (is_reseeded && !has_event) state.reseeded_at.store(uptime);
   state.device_events.store(events);
   state.reseeds.store(reseeds);
   state.looked_at.store(uptime);

@@ -85,6 +85,25 @@ class OneHistory : public testing::Test {
   Site c_{"c", key_};
 };
 
+// That is how a machine that was rolled back with its memory finds its links.
+TEST_F(OneHistory, APrimaryThatLosesALinkBeginsAnEpochAndKeepsItsTickets) {
+  a_.expect_command({"init", "--lagging", "--key-out", key_}, 0, "is a primary now");
+  a_.start();
+  b_.start();
+  b_.await_log("copied the database");
+  Database database = a_.open();
+  const auto commit = [&] {
+    return database.update_deferred([](Transaction& each) { each.add(each.create_table("rows"), "n", 1); });
+  };
+  const Ticket before = commit();
+  b_.kill();
+  Ticket after;
+  await("a new epoch",
+        [&] { return database.point_of(after = commit()).epoch != database.point_of(before).epoch; });
+  b_.start();
+  for (const Ticket ticket : {before, after}) EXPECT_NO_THROW(b_.open().wait({ticket.token}));
+}
+
 TEST_F(OneHistory, InitHasNoDefaultKind) {
   a_.expect_command({"init", "--key-out", key_}, 2, "--lagging");
   a_.expect_command({"status"}, 2, "is in no cluster");

@@ -16,7 +16,7 @@ struct alignas(128) HistoryState {
   // whether it has the last records.
   AtomicLogPoint certain;
 
-  // commit/rollback_watch.h. Anyone writes these, and a stale value only causes a false alarm.
+  // commit/rollback_watch.h. Anyone writes these, after any new tag that they call for.
   Atomic<uint32_t> was_renewed;  // set before the tag changes, and never cleared
   Atomic<uint64_t> clock_setting;
   Atomic<uint64_t> reseeds, device_events;  // platform/vm_generation.h, as of the last look

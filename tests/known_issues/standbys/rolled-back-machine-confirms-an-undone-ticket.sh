@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
 # A machine is rolled back with its memory. Here its one program is paused, and its files and shared memory are put back under it.
+# It gives no sign of that: the clock is not set, and there is no new VM generation and no link to lose.
 # Right: the ticket of a commit from the undone time is not confirmed. CONTROL=1 puts back only the disk.
 source "$(dirname "$0")/../lib.sh"
 source "$support/hosts.bash"
