@@ -5,7 +5,6 @@
 #include <fstream>
 #include <thread>
 
-#include "base/fail.h"
 #include "fixture.h"
 #include "wharf/operations.h"
 
@@ -156,7 +155,8 @@ TEST_F(Archivers, ACompactedDatabaseKeepsItsLogUntilEveryArchiveHasIt) {
   take_base();
   expect_command({"archive", "base", path_, other_place}, 0);
   const State before = write(5);
-  EXPECT_TRUE(caught([&] { compact(database()); }, Errc::busy));  // since an archive is behind
+  EXPECT_THAT([&] { compact(database()); },
+              testing::ThrowsMessage<Error>(HasSubstr("was compacted, but its log keeps")));
   database_.reset();
   Relay(path_, other_place).stop();
   EXPECT_TRUE(fs::exists(path_ + "-commits"));

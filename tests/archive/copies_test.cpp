@@ -77,7 +77,8 @@ TEST_F(Archive, WhoseStatusCannotBeReadCountsAsBehind) {
   }
   const State lacked = write();
   write();
-  EXPECT_TRUE(caught([&] { compact(database()); }, Errc::busy));  // since an archive is behind
+  EXPECT_THAT([&] { compact(database()); },
+              testing::ThrowsMessage<Error>(HasSubstr("was compacted, but its log keeps")));
   database_.reset();
   expect_command({"archive", "base", path_, directory_.file("other")}, 0);
   expect_command({"archive", "status", path_}, 1, "cannot be read");
@@ -380,7 +381,9 @@ TEST_F(Copies, ASpareThatGaveABaseEndsOnlyWithACommit) {
     take_base();
     if (name.starts_with("written")) expect_command({"put", path_, "own", "key", "value"}, 0);
     if (name.ends_with("checkpointed")) expect_command({"checkpoint", path_}, 0);
-    if (name.ends_with("compacted")) expect_command({"compact", path_}, name.starts_with("spare") ? 0 : 4);
+    if (name == "spare, compacted") expect_command({"compact", path_}, 0);
+    if (name == "written, compacted")
+      expect_command({"compact", path_}, 4, "was compacted, but its log keeps");
     if (name.ends_with("lost")) fs::remove(path_ + "-commits");
     expect_command({"restore", path_, next}, name.starts_with("spare") ? 0 : 2);
     fs::remove_all(place_);

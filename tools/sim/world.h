@@ -112,6 +112,7 @@ class World {
   std::vector<const Record*> deferred_commits;  // whose tickets any client may ask about
   std::map<Position, Nanos> ticket_times;       // when the first call that gave each began
   bool has_ordered_a_commit = false;
+  std::map<Nanos, Nanos> durable_commit_calls;  // when each began, by when it returned
   Nanos copy_put_back_at = 0;
   Nanos recovered_at = 1;  // when the latest recovery began
   Injector injector;

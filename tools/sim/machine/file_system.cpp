@@ -21,9 +21,15 @@ Inode* FileSystem::find(const std::string& path) {
 }
 
 Inode& FileSystem::create(const std::string& name, bool in_memory) {
+  names_used_.insert(name);
   Inode& inode = inodes_.emplace_back(name, in_memory);
   inode.identity = ++identities_used_;
   return inode;
+}
+
+bool FileSystem::has_had_name_with(std::string_view part) const {
+  return std::ranges::any_of(names_used_,
+                             [&](const std::string& name) { return name.find(part) != std::string::npos; });
 }
 
 int FileSystem::describe(Inode& inode, Process& owner, bool writable) {

@@ -3,6 +3,7 @@
 
 #include <list>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -71,6 +72,7 @@ class FileSystem {
   void cut_power(Random& random);  // nothing may be open
 
   std::list<Inode>& inodes() { return inodes_; }
+  bool has_had_name_with(std::string_view part) const;
   Inode* find(const std::string& path);
   // The file whose mappings cover this address, if any.
   const StoredFile* mapped_at(const void* address) const {
@@ -109,6 +111,7 @@ class FileSystem {
   std::vector<Rename> renames_;
   int descriptors_used_ = 0;
   uint64_t identities_used_ = 0;
+  std::set<std::string> names_used_;
 };
 
 }  // namespace wharf::sim

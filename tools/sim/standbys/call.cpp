@@ -2,6 +2,7 @@
 
 #include "check/shared_state.h"
 #include "standbys/cluster.h"
+#include "workload/excuses.h"
 
 namespace wharf::sim {
 
@@ -30,12 +31,7 @@ bool Call::is_excused(const Error& error) const {
     case Errc::busy:
       if (std::string_view(error.what()).find("to take back a commit") != std::string_view::npos)
         return disk_failed || world_.scheduler.process().undo_met_damage_at >= start_;
-      // A compaction says so only once it has done all else.
-      if (std::string_view(error.what()).find("keeps erased rows for the archive") !=
-              std::string_view::npos ||
-          std::string_view(error.what()).find("was left by another database or session") !=
-              std::string_view::npos)
-        return true;
+      if (const std::optional<bool> has_cause = judge_kept_rows(world_, error)) return *has_cause;
       // A checkpoint passes on the cause of a commit's doubt.
       if (std::string_view(error.what()).find("until its last commits are confirmed") ==
           std::string_view::npos)

@@ -60,6 +60,7 @@ void Archivist::archive(Database& database) try {
 void Archivist::report(Pager& pager, Moment last) {
   if (world_.plan.seed / 4 % 2 == 0) return;
   reported_ = std::max(reported_, last.number);
+  has_written_status_ = true;
   archive::StatusFile(pager.files().main())
       .write({.figures = {.last = last.point()},
               .place = "the archive",

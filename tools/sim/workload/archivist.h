@@ -18,6 +18,8 @@ class Archivist {
   void archive(Database& database);
   // If so, a last close may leave the log.
   bool may_have_log_kept() const { return requests_revoked_ != requests_begun_; }
+  // Until then no archive can be behind.
+  bool has_written_status() const { return has_written_status_; }
   // A copy of the files brings its own setting back.
   void put_back(bool may_have_log_kept) {
     requests_revoked_ = requests_begun_;
@@ -44,6 +46,7 @@ class Archivist {
   std::map<CommitNumber, replica::Moment> in_cluster_;  // every commit that any host has archived
   uint64_t requests_begun_ = 0, requests_ended_ = 0, requests_revoked_ = 0;  // to keep the log
   CommitNumber reported_ = 0;  // the highest in a status. An archiver that was paused can be behind it
+  bool has_written_status_ = false;
   bool has_forgotten_ = false;
 };
 

@@ -185,6 +185,7 @@ void Client::commit_record(Ticket ticket, bool is_durable) {
   world_.history.end_commit(record, Record::ordered, position);
   if (is_durable) {
     world_.history.acknowledge(position);
+    if (position != record.snapshot) world_.durable_commit_calls[world_.now()] = attempt_.start;
   } else {
     ticket_ = ticket;
     ticket_wrote_ = position != record.snapshot;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "check/shared_state.h"
+#include "files/side_names.h"
 
 namespace wharf::sim {
 namespace {
@@ -22,16 +23,24 @@ bool onlooker_met_unstored_bytes(const World& world, const Error& error, const A
          std::string_view(error.what()).find("the disk failed to store") != std::string_view::npos;
 }
 
-// A flush that stopped between its two copies keeps onlookers out until a writer finishes it. That writer's recovery may come
+// A flush that stopped between its two copies keeps onlookers out until a writer recovers or commits. That recovery may come
 // during the call.
 bool onlooker_met_one_copy(const World& world, const Error& error, const Attempt& attempt) {
+  if (!world.scheduler.process().looks_on ||
+      std::string_view(error.what()).find("has only one copy") == std::string_view::npos)
+    return false;
   const Injector& injector = world.injector;
-  const Nanos since = world.recovered_at;
-  return world.scheduler.process().looks_on &&
-         std::string_view(error.what()).find("has only one copy") != std::string_view::npos &&
-         (since >= attempt.start || injector.longest_calm_since(since) < world.now() - since ||
-          injector.killed_since(since) || injector.io_error_since(since) || injector.disk_full_since(since) ||
-          world.copy_put_back_at >= since);
+  const auto has_fault_since = [&](Nanos time) {
+    return injector.longest_calm_since(time) < world.now() - time || injector.killed_since(time) ||
+           injector.io_error_since(time) || injector.disk_full_since(time) || world.copy_put_back_at >= time;
+  };
+  if (world.recovered_at >= attempt.start) return true;
+  const auto later = world.durable_commit_calls.lower_bound(attempt.start);
+  const Nanos committed_at = later == world.durable_commit_calls.begin() ? 0 : std::prev(later)->second;
+  // One that wakes may put an older note back.
+  const auto slept_through = [&](const Process& process) { return process.paused_until >= committed_at; };
+  return has_fault_since(world.recovered_at) &&
+         (has_fault_since(committed_at) || std::ranges::any_of(world.scheduler.processes(), slept_through));
 }
 
 // A failed call can put the log in doubt. Only a checkpoint and a new generation get past that, and those need room.
@@ -65,6 +74,7 @@ bool excused(World& world, const Error& error, const Attempt& attempt) {
   const bool interrupted = world.scheduler.process().interrupted_at >= attempt.start;
   switch (error.code()) {
     case Errc::busy:
+      if (const std::optional<bool> has_cause = judge_kept_rows(world, error)) return *has_cause;
       return may_time_out(world, attempt) || injector.disk_full_since(attempt.start) ||
              (attempt.opening && injector.recovery_paused_since(attempt.start)) ||
              (attempt.opening && kept_out_by_paused_holders(world, attempt)) ||
@@ -114,6 +124,14 @@ bool checkpoint_should_have_had_room(const World& world, const Error& error) {
 }
 
 }  // namespace
+
+std::optional<bool> judge_kept_rows(const World& world, const Error& error) {
+  const std::string_view text = error.what();
+  if (text.find("keeps erased rows for the archive") != std::string_view::npos)
+    return world.archivist.has_written_status();
+  if (text.find("was left by another database or session") == std::string_view::npos) return std::nullopt;
+  return world.files.has_had_name_with(concat(log_ending, "-"));
+}
 
 bool says_forgotten(const Error& error) {
   return std::string_view(error.what()).find("no longer known") != std::string_view::npos;

@@ -2,6 +2,8 @@
 // dead process, a false conflict or a report of corruption shows.
 #pragma once
 
+#include <optional>
+
 #include "wharf/error.h"
 #include "world.h"
 
@@ -35,6 +37,9 @@ class ExclusiveScope {
 
 // Returns only if the error is justified.
 void require_excuse(World& world, const Error& error, const Attempt& attempt);
+
+// If the error is that a compaction has left erased rows in a log, whether there can be such a log.
+std::optional<bool> judge_kept_rows(const World& world, const Error& error);
 
 // The two final answers that a ticket can get in place of a confirmation.
 bool says_forgotten(const Error& error);

@@ -151,13 +151,8 @@ void Operations::compact() {
   world_.trace("compacts");
   const bool nobody_held_pages = unless(Errc::busy, "but for the pages held", [&] {
     unless(Errc::busy, "so no space was given back", [&] {
-      // These are said only once all else has been done. Another file may have taken the first of the names for the log.
-      unless(Errc::busy, "but its log keeps erased rows for the archive", [&] {
-        unless(Errc::busy, "was left by another database or session", [&] {
-          const CompactReport report = wharf::compact(database_, options);
-          if (report.file_bytes_after < report.file_bytes_before) world_.count("", "files_shortened");
-        });
-      });
+      const CompactReport report = wharf::compact(database_, options);
+      if (report.file_bytes_after < report.file_bytes_before) world_.count("", "files_shortened");
     });
   });
   if (!nobody_held_pages && !world_.hold_ups.met_held_pages())
