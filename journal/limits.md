@@ -7,7 +7,7 @@ engine can do, and each attempt on one of the second kind had added a state with
 [What they rest on](../docs/reference/promises.md#what-they-rest-on) as an assumption, and its proof stands here. Every other row is a bug, and was fixed.
 Most proofs have one shape: two runs leave the same bytes to whoever must decide, and the promises ask for opposite answers.
 
-Each limit keeps its script, in the last part of `tests/known_issues/list.txt`. "Run" below means that SQLite 3.40, PostgreSQL 15 or Debian's LMDB was tried.
+Most limits keep a script, in the last part of `tests/known_issues/list.txt`. "Run" below means that SQLite 3.40, PostgreSQL 15 or Debian's LMDB was tried.
 
 ## Files
 
@@ -22,8 +22,10 @@ Wharf copies a deleted log back within 2 s, and otherwise refuses the open, so t
 ### Both copies of the last flush are damaged just after a power cut
 
 In one run the power is cut during a flush, which tears the same sector of both copies. Nothing was confirmed, and the database must open. In the other the flush is confirmed, the cut takes the unsynced notes of the log's end, and that sector
-then goes bad in both copies. The bytes are the same. A second sync in each flush would store a witness, but that moves the silence from two faults to three, since the witness can go bad too.
+then goes back to its earlier contents in both copies, such as zeros. The bytes are the same. A second sync in each flush would store a witness, but that moves the silence from two faults to three, since the witness can go bad too.
 It [held 17,000 of 25,000 commits a second](bugs/damaged-last-flush-passes-for-torn.md) on a slow disk. Any number of copies can be lost together, so some number must be assumed.
+
+This does not cover damage that leaves other bytes than a tear could, which [has a cure](#the-attempt-to-refute-these-proofs).
 
 Wharf refuses the open if either note survives. Run, with *one* damaged record: SQLite dropped it in silence, PostgreSQL dropped it with one line in its log, and LMDB served the damaged value.
 
@@ -34,8 +36,9 @@ stranger can write meanwhile, and the late write lands in the copy.
 
 ### A plain copy of a live database is put back over it
 
-The same holds the other way round: a stranger can replace any block after any check. A copy that has the live header and root may lack any one block, so a check that is sure must read every block that the root leads to, and
+The same holds the other way round: a stranger can replace any block after any check. A copy that has the live header and root may lack any one block, so if it is written back without truncating the file, a check that is sure must read every block that the root leads to, and
 do so again before every acknowledgement. Even then the block can be replaced just afterwards. Wharf [samples each checkpoint's writes](bugs/copy-that-read-the-header-last.md), and checksums report the rest as damage.
+A copy that truncates the file first, as `cp` does, leaves a sign, and [has a cure](#the-attempt-to-refute-these-proofs).
 For both rows, SQLite's manual says that it has no defence, and the others' files are as open.
 
 ### ext4 with no journal, or with `fast_commit`
@@ -53,7 +56,7 @@ open, and would still upgrade the torn copy.
 ### A program on the real LMDB deletes a file that it cannot open
 
 No code of Wharf's runs. LMDB's open either fails, and such a program deletes the file, or succeeds, and the program overwrites the file as LMDB's. The `unlink` is the same call as a deliberate purge, and the program does the same
-to LMDB's own file after any error. Wharf's header gives `MDB_VERSION_MISMATCH`, which saves the programs that delete only after `MDB_INVALID`.
+to LMDB's own file after any error. To keep the rows under another name would bring back what a program deletes on purpose, and leave them out of its copies of `data.mdb`. Wharf's header gives `MDB_VERSION_MISMATCH`, which saves the programs that delete only after `MDB_INVALID`.
 
 ### The program that feeds a pipe is killed
 
@@ -83,17 +86,54 @@ In one run `a` runs on while its standby `b` is down. Lagging standbys promise t
 
 A copy of `a`'s files that is started under `a`'s name is the same case. If `a` is cut off, the copy and the standbys see exactly what they would see had `a` been moved, and a moved primary must open.
 
+So is the promotion of a host that was removed while it was down. It has not heard of its removal, and the primary was told not to wait for it, so the primary sees what it would see had that host been destroyed.
+
 ### A whole machine is put back to before its quorum
 
 Its disks, with every mark, are byte for byte those of a run in which no quorum was ever made, and there the database must answer with no relay and no network. Only something from outside the image can know better.
 That is what the setting which demands a quorum is for.
 
+Likewise, a lagging host whose whole machine is put back to before its promotion is byte for byte one that was never promoted. The old primary must accept its answer, or no primary could ever restart.
+
 ### One of three voters is restored with its memory, while a link lives
 
 `b` is imaged, acknowledges `a`'s commit, and is restored. `a` dies. If `c` sent `b` nothing meanwhile, then `b` and `c` are byte for byte as in a run in which the commit never reached `b`, and there they must elect.
 To outvote a host that forgets in silence, the quorums of commits and of elections must share two hosts. Of three hosts, one of those quorums must then be all, so one dead host would stop the cluster, which is what three hosts are for.
+If etcd dropped the dead host to let commits go on, the two that are left would have the same choice once one of them died: to believe the other, or to stop though a majority is up.
+The same count holds for any odd number of voters that is to outlast the death of a minority. It does not hold for four voters, or six.
 
-Wharf notices a restore once any link has carried a message or timed out, which takes about a second at most.
+Wharf notices a restore once any link has carried a message or timed out. With the default settings that takes 1 s for a peer, and 2 s for a slow link or for etcd.
+
+## The attempt to refute these proofs
+
+A model that wrote none of the code and none of the proofs made this check. It is reasoning, but for the one trial that is named. Three rows turned out to be wider than their proofs.
+
+| row | attack | verdict |
+|---|---|---|
+| The log is deleted | A hard link; a log inside the main file | It holds, but only because the design asks for a log file. The link loses commits in another way |
+| Both copies of the last flush are damaged | Tell rot from a tear; sync twice | **Refuted in part**, below |
+| A file is copied over a live database | Make the file read-only or immutable while it is open; a lease; fanotify | It holds. Root ignores the mode, which also shuts out Wharf's other writers. The rest need privileges or a sole opener |
+| A plain copy is put back | Notice the copying, and not its contents | **Refuted in part**, below |
+| The two kinds of ext4 | Force a full commit with `syncfs` | It holds, by experiment rather than proof. Other programs' syncs still write the metadata that is lost or wrongly replayed |
+| A torn copy of format 1 | Check the pages' stamps against the header | It holds. A page that was read too early has a stamp that a sound file could have |
+| The real LMDB | Keep the rows under another name | It holds. The proof had left this out, and now answers it |
+| A killed pipe | Find the writer in `/proc`, and ask for its exit status | It holds. The writer may be gone before the reader starts, or be on another host |
+| A descriptor outlives a `chmod` | Encrypt later pages, with a key in an extended attribute, whose rights are checked at each read | It holds. A plain copy would lose the key, and a descriptor can still write |
+| Erased rows in a needed log | Give the archive a new base, or remove an unclaimed log | It holds. The first leaves a gap, and the second loses a moved database's commits |
+| A lagging primary is replaced or copied | A lease; shut the primary when its relay dies | It holds. The second stops commits at each restart of a relay, and does nothing for a partition. The row had left out a dead relay and a removed host |
+| A machine is put back to before its quorum | Ask etcd or the peers at each open | It holds. The image knows no address. The row had left out a lagging host's machine |
+| A voter is restored with its memory | Wait for every voter, and let etcd drop a dead one; watch the VM's generation | It holds for an odd number of voters, and the proof now answers the first. No sign is certain. **Refuted for four or six**, below. The row said one second and three voters, but the code allows two seconds and any number |
+| [A clock that is wrong throughout a boot](archive-uptimes.md#what-no-design-can-cure) | Compare with the bucket's date, or with the kernel's word on NTP | It holds. Those would catch many cases, but can be wrong by as much, and a folder has no date of its own. It had no row, and now has one |
+| A setting of the clock that nothing recorded | A `timerfd` that is cancelled when the clock is set | It holds while no process runs. Beside a running archiver the timer would close the gap between two rounds |
+| What random bits leave of a rollback | Sign the tickets, or keep one digest of them all | It holds. The restored machine has the same key, and a ticket cannot carry a proof about later commits |
+
+None of these three cures is built, so what they would cure is a bug.
+
+- **Rot in the last flush.** The disk's model says that a torn sector is old or new. So give each sector of the log a checksum of its own, which an old sector passes too. A sector of the tail that fails it in both copies was damaged, and the open is refused.
+  That needs a new format of the log and no second sync. It covers the row's script, which changes two bytes. Its price is that a disk which garbles sectors in a power cut, as the simulator's can, would need a salvage where it opens today.
+- **A copy that truncates first.** Each handle maps the file's first page privately, and changes one byte. A truncation discards that page, so one load beside each of today's looks shows that the file was written anew.
+  In a trial on ext4 and tmpfs it noticed `cp`, `cat >`, `dd` and Python's `copyfile`, which the row's script uses, and missed only `dd conv=notrunc`. A handle that opens after the copy has no such sign, so it must ask an older one.
+- **Four voters, or six.** Of four, commits need three, and an election needs only two sure reports, so the two quorums can share just one host. With three reports they share two, and one dead voter still stops nothing.
 
 ## What is not here
 
