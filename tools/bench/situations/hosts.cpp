@@ -269,6 +269,7 @@ Json Hosts::compare(const Store& primary) {
     return Json{{"rows_compared", rows.load()}};
   });
   for (size_t host = 0; host < count && !has_quorum_; ++host) kill_relay(host);
+  start_missing_relays();  // the last check follows a recovery, and the primary then opens only after a roll call
   return comparison_;
 }
 
