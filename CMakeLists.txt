@@ -9,6 +9,8 @@ option(WHARF_BUILD_PYTHON "Build the Python package, in python/" ${WHARF_BUILD_T
 option(WHARF_BUILD_NODE "Build the Node package, in node/" ${WHARF_BUILD_TESTS})
 option(WHARF_BUILD_LMDB "Build the drop-in for LMDB, in lmdb/" ${WHARF_BUILD_TESTS})
 option(WHARF_BUILD_SQLITE "Build the extension for SQLite, in sqlite/" ${PROJECT_IS_TOP_LEVEL})
+set(WHARF_SQLITE_SOURCE ${PROJECT_SOURCE_DIR}/build-deps/sqlite CACHE PATH
+    "SQLite's source tree. If it is there, a build with tests makes sqlite/rows/ (docs/internals/sql-on-rows.md)")
 option(WHARF_BUILD_CLUSTER "Build wharf-relay, which keeps standbys and archives" ${WHARF_BUILD_TESTS})
 option(WHARF_INSTALL "Add install and packaging rules" ${PROJECT_IS_TOP_LEVEL})
 # These find memory errors and races, and are off because they make everything several times slower. scripts/test

@@ -15,8 +15,8 @@
 #include "common/label.h"
 #include "sqlite/cluster_wait.h"
 #include "sqlite/errors.h"
-#include "sqlite/main_file.h"
 #include "sqlite/vfs.h"
+#include "sqlite/wait_limit.h"
 
 namespace wharf::sqlite {
 namespace {
@@ -71,7 +71,7 @@ Database open_database(const std::string& path, bool read_only, bool create) {
   return Database::open(path, {.create = create,
                                .read_only = read_only,
                                .timeout = disk_timeout,
-                               .interrupted = ClusterWait::is_over,
+                               .interrupted = [] { return ClusterWait::is_over() || WaitLimit::is_over(); },
                                .allow_network_file_system = environment_allows_network_file_system(),
                                .use_socket = sandbox_allows_sockets(),
                                .local_reads = local_reads_from_environment(),
@@ -97,7 +97,7 @@ std::vector<std::shared_ptr<Handle::Shared>> open_handles_of(const Handle::Entry
 
 }  // namespace
 
-Handle::Handle(MainFile& file, const char* path, int flags) {
+Handle::Handle(MainFile* file, const char* path, int flags, std::function<void()> end_transaction) {
   const bool read_only = (flags & SQLITE_OPEN_READONLY) != 0;
   std::optional<Entry> entry = find_open(path, read_only);
   if (!entry) {
@@ -108,7 +108,8 @@ Handle::Handle(MainFile& file, const char* path, int flags) {
     entry->shared->was_opened = database.has_value();
     entry->shared->database = database;
   }
-  entry->owner = &file;
+  entry->owner = file;
+  entry->end_transaction = std::move(end_transaction);
   entry->owners_process = getpid();
   // SQLite keeps the names one after the other, with a URI's parameters and a zero after the first. Nothing is read
   // there, since a wrapper's copy has none of that.
@@ -219,7 +220,7 @@ std::optional<MainFile*> Handle::owner_of_journal(const char* name) {
 void wharf::close_at_exit() {
   using namespace sqlite;
   for (const Handle::Entry& entry : registry().entries) {
-    if (entry.owners_process == getpid() || !may_have_inherited_half_a_call()) entry.owner->end_transaction();
+    if (entry.owners_process == getpid() || !may_have_inherited_half_a_call()) entry.end_transaction();
   }
   for (const Handle::Entry& entry : registry().entries) {
     if (std::optional<Database> last = std::exchange(entry.shared->database, std::nullopt))

@@ -5,6 +5,7 @@
 #include <sys/types.h>
 
 #include <atomic>
+#include <functional>
 #include <list>
 #include <memory>
 #include <optional>
@@ -20,7 +21,8 @@ class MainFile;
 // One connection's share.
 class Handle {
  public:
-  Handle(MainFile& file, const char* path, int flags);  // as xOpen got them
+  // `path` and `flags` are as xOpen got them. `file` is null unless the connection has pages. `end_transaction` is for an exit.
+  Handle(MainFile* file, const char* path, int flags, std::function<void()> end_transaction);
   Handle(const Handle&) = delete;
   Handle& operator=(const Handle&) = delete;
   ~Handle();  // reports a failure to close, which SQLite would ignore
@@ -61,6 +63,7 @@ class Handle {
     bool read_only;
     std::shared_ptr<Shared> shared = std::make_shared<Shared>();
     MainFile* owner = nullptr;
+    std::function<void()> end_transaction;
     pid_t owners_process = 0;
     const char* journal_name = nullptr;
     const char* log_name = nullptr;

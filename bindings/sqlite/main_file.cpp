@@ -32,7 +32,7 @@ constexpr int wait_growth = 4;
 MainFile::MainFile(const char* path, int flags)
     : path_(path),
       read_only_((flags & SQLITE_OPEN_READONLY) != 0),
-      handle_(*this, path, flags),
+      handle_(this, path, flags, [this] { end_transaction(); }),
       file_(path_),
       caches_(path_),
       modes_(path),

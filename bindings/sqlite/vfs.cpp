@@ -44,17 +44,8 @@ int open_database(const char* path, sqlite3_file* file, int flags, int* granted)
                 std::string(path) +
                     ": is not a Wharf database; if it is a SQLite file, convert it with `wharf import`");
   }
-  if (sqlite3_uri_boolean(uri_of(path, flags), "nolock", 0) != 0)
-    throw Error(Errc::invalid_argument,
-                std::string(path) + ": transactions need SQLite's locks; leave out nolock=1");
-  if ((flags & SQLITE_OPEN_CREATE) != 0 && eaccess(path, F_OK) != 0 && should_create_database(path)) {
-    if (const int code = create_empty(path, file, flags); code != SQLITE_OK) return code;
-  }
-  const bool is_writable = eaccess(path, W_OK) == 0;
-  if (!is_writable && errno != ENOENT)
-    flags = (flags & ~(SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE)) | SQLITE_OPEN_READONLY;
-  open_main_file(path, flags | (is_writable ? SQLITE_OPEN_CREATE : 0),
-                 file);  // to SQLite, an empty file exists
+  if (const int code = prepare_to_open(path, file, flags); code != SQLITE_OK) return code;
+  open_main_file(path, flags, file);
   if (granted != nullptr) *granted = flags;
   return SQLITE_OK;
 }
@@ -121,6 +112,20 @@ int install(char** message, const sqlite3_api_routines* api, bool as_default) {
 }
 
 }  // namespace
+
+int prepare_to_open(const char* path, sqlite3_file* file, int& flags) {
+  if (sqlite3_uri_boolean(uri_of(path, flags), "nolock", 0) != 0)
+    throw Error(Errc::invalid_argument,
+                std::string(path) + ": transactions need SQLite's locks; leave out nolock=1");
+  if ((flags & SQLITE_OPEN_CREATE) != 0 && eaccess(path, F_OK) != 0 && should_create_database(path)) {
+    if (const int code = create_empty(path, file, flags); code != SQLITE_OK) return code;
+  }
+  const bool is_writable = eaccess(path, W_OK) == 0;
+  if (!is_writable && errno != ENOENT)
+    flags = (flags & ~(SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE)) | SQLITE_OPEN_READONLY;
+  if (is_writable) flags |= SQLITE_OPEN_CREATE;  // to SQLite, an empty file exists
+  return SQLITE_OK;
+}
 
 // It reads through SQLite, since closing a descriptor of our own would drop the locks of this process's connections.
 bool may_be_sqlite_file(const std::string& path) {

@@ -10,6 +10,8 @@ namespace wharf::sqlite {
 bool serves_another_sqlite(const sqlite3_api_routines* api);
 // An encrypted SQLite file has no mark to go by, so this is true of any file that is not Wharf's, unless it is empty.
 bool may_be_sqlite_file(const std::string& path);
+// What comes before a Handle: makes the empty file if there is none, and fits `flags` to its rights. `file` is only scratch.
+int prepare_to_open(const char* path, sqlite3_file* file, int& flags);
 
 }  // namespace wharf::sqlite
 

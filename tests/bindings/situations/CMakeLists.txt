@@ -31,6 +31,12 @@ add_compiled_row(sqlite wharf_sqlite SQLite::SQLite3 --no-timeout)  # its commit
 if(TARGET sqlite-client)
   target_compile_definitions(sqlite-client PRIVATE WHARF_EXTENSION="$<TARGET_FILE:wharf_sqlite>")
 endif()
+if(TARGET wharf_sqlite_rows)
+  add_executable(sqlite_rows-client sqlite.cpp)
+  target_include_directories(sqlite_rows-client PRIVATE ../..)
+  target_link_libraries(sqlite_rows-client PRIVATE wharf_sqlite_rows)
+endif()
+add_row(sqlite_rows wharf_sqlite_rows --no-timeout $<TARGET_FILE:sqlite_rows-client>)
 
 file(GLOB untried CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR}/bindings ${PROJECT_SOURCE_DIR}/bindings/*/*)
 list(TRANSFORM untried REPLACE "/.*" "")

@@ -7,12 +7,17 @@ using namespace wharf::test;
 
 int main(int /*count*/, char** words) {
   const Settings settings(words);
+#ifdef WHARF_EXTENSION  // without it, this is linked with the SQLite that has rows
   SqlConnection::load_extension(WHARF_EXTENSION);
+  const char* const vfs = "wharf";
+#else
+  const char* const vfs = "wharf-rows";
+#endif
   std::optional<SqlConnection> sql;
   const auto run = [&](Text begin, std::string value) {
     try {
       if (!sql)
-        sql.emplace(std::string("file:") + settings.path + (settings.read_only ? "?mode=ro" : ""), "wharf",
+        sql.emplace(std::string("file:") + settings.path + (settings.read_only ? "?mode=ro" : ""), vfs,
                     settings.timeout_ms);
       sql->run(begin);
       if (!value.empty())
@@ -30,5 +35,6 @@ int main(int /*count*/, char** words) {
                 {"read-begin", [&](Text) { return run("begin", ""); }},
                 {"transact-immediate", [&](Text) { return run("begin immediate", ""); }},
                 {"write-statement", [&](Text value) { return run("", value); }},
+                {"write-begin", [&](Text value) { return run("begin", value); }},
                 {"write-immediate", [&](Text value) { return run("begin immediate", value); }}});
 }

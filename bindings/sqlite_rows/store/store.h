@@ -1,0 +1,69 @@
+// One connection's use of a file that has rows: its head, its numbered trees, and the cursors that are open on them.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "sqlite_rows/store/head.h"
+#include "sqlite_rows/store/view.h"
+
+namespace wharf::sqlite_rows {
+
+class TreeCursor;
+
+// The calls that are named like those of calls.h do what they say.
+class Store {
+ public:
+  struct Tree {
+    Table table;
+    size_t key_fields =
+        0;  // of an index. Its first entry fixes that, since SQLite's own count follows NOT NULL
+  };
+
+  Store(const char* path, int flags);  // as xOpen got them
+
+  const std::string& path() const { return path_; }
+  const sqlite::Handle& handle() const { return handle_; }
+  sqlite::BusyHandler& busy_handler() { return busy_handler_; }
+  View& view() { return view_; }
+  const View& view() const { return view_; }
+  Layout layout() const;  // now, outside any transaction
+
+  void begin(RowsAccess access);
+  void take_turn();
+  void roll_back_to(int savepoint);
+  void commit(bool keeps_view);
+  void keep_only_view();
+  void end() noexcept;
+
+  const Head& head() const { return head_; }
+  void set_meta(size_t index, uint32_t value);
+
+  // Null for the schema's tree, until something is stored. It lasts until the next call that ends or undoes anything.
+  const Tree* find_tree(uint32_t number, bool is_index);
+  // The same for a write. `key_fields` is 0 for a table with rowids.
+  const Tree& tree_to_write(uint32_t number, size_t key_fields);
+  uint32_t create_tree();
+  void drop_tree(uint32_t number);
+  int64_t count_rows(uint32_t number);
+  void clear_tree(uint32_t number);
+
+  std::vector<TreeCursor*>& cursors() { return cursors_; }
+
+ private:
+  void read_head();
+  void forget_trees() noexcept;
+  Transaction& writer();
+
+  std::string path_;
+  sqlite::BusyHandler busy_handler_;
+  sqlite::Handle handle_;
+  View view_{handle_, busy_handler_};
+  Head head_;
+  bool has_head_ = false;
+  std::map<uint32_t, Tree> trees_;  // those that this transaction has used
+  std::vector<TreeCursor*> cursors_;
+};
+
+}  // namespace wharf::sqlite_rows

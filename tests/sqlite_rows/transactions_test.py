@@ -1,0 +1,325 @@
+"""What writers side by side promise, one interleaving at a time."""
+
+import ctypes
+import sqlite3
+import unittest
+
+from support import C, Case, once_inside, one, replays, rows
+
+REFUSED = "SQLITE_BUSY_SNAPSHOT"
+
+
+class Accounts(Case):
+    def setUp(self) -> None:
+        super().setUp()
+        self.db.executescript("""
+            CREATE TABLE account(id INTEGER PRIMARY KEY, balance);
+            INSERT INTO account VALUES(1, 100), (2, 100), (3, 100);
+            CREATE TABLE event(id INTEGER PRIMARY KEY AUTOINCREMENT, name TEXT UNIQUE)""")
+
+    def balances(self) -> list[int]:
+        return [balance for balance, in rows(self.rival, "SELECT balance FROM account")]
+
+    def add(self, db: sqlite3.Connection, account: int, amount: int) -> None:
+        db.execute("UPDATE account SET balance = balance + ? WHERE id = ?", (amount, account))
+
+    def lose_an_update(self, begin: str = "BEGIN") -> None:
+        self.db.execute(begin)
+        balance = one(self.db, "SELECT balance FROM account WHERE id = 1")
+        self.db.execute("UPDATE account SET balance = ? WHERE id = 1", (balance + 1,))
+        self.add(self.rival, 1, 10)
+
+
+class SideBySide(Accounts):
+    def test_writers_of_different_rows_both_commit_at_once(self) -> None:
+        for account, db in enumerate((self.db, self.rival), 1):
+            db.execute("BEGIN")
+            self.add(db, account, one(db, "SELECT balance FROM account WHERE id = ?", account))
+        self.db.commit()
+        self.rival.commit()
+        self.assertEqual((self.balances(), replays(self.db), replays(self.rival)), ([200, 200, 100], 0, 0))
+
+    def test_a_transaction_that_was_shown_nothing_is_replayed(self) -> None:
+        self.db.executescript("CREATE TEMP TABLE notes(a); BEGIN; INSERT INTO notes VALUES(1)")
+        self.add(self.db, 1, 1)
+        self.add(self.rival, 1, 10)
+        self.db.commit()
+        self.assertEqual((self.balances(), replays(self.db)), ([111, 100, 100], 1))
+        self.assertEqual(rows(self.db, "SELECT * FROM notes"), [(1,)])
+
+    def test_a_single_statement_is_replayed(self) -> None:
+        once_inside(self.db, lambda: self.add(self.rival, 1, 10))
+        self.db.execute("UPDATE account SET balance = balance * 2")
+        self.assertEqual((self.balances(), replays(self.db)), ([220, 200, 200], 1))
+
+    def test_one_that_keeps_losing_gets_the_turn(self) -> None:
+        def interfere() -> None:
+            if C.transaction_state(self.db) != 0:
+                try:
+                    self.rival.executescript(
+                        "BEGIN IMMEDIATE; UPDATE account SET balance = balance + 1; COMMIT")
+                except sqlite3.OperationalError:
+                    pass  # it has
+
+        self.db.set_progress_handler(interfere, 1)
+        self.db.execute("UPDATE account SET balance = -balance")
+        self.db.set_progress_handler(None, 1)
+        self.assertEqual(replays(self.db), 3)
+        self.assertLess(max(self.balances()), -100)
+
+    def test_statements_that_were_interleaved_are_replayed_so(self) -> None:
+        self.db.execute("BEGIN")
+        for account, in self.db.execute("SELECT id FROM account"):
+            self.add(self.db, account, 1)
+        self.add(self.rival, 2, 10)
+        self.db.commit()
+        self.assertEqual((self.balances(), replays(self.db)), ([101, 111, 101], 1))
+
+    def test_write_skew_is_refused(self) -> None:
+        for account, db in enumerate((self.db, self.rival), 1):
+            db.execute("BEGIN")
+            self.add(db, account, -one(db, "SELECT sum(balance) FROM account"))
+        self.rival.commit()
+        self.fails(REFUSED, self.db, "COMMIT", "database is locked: another commit changed")
+        self.assertEqual(self.balances(), [100, -200, 100])
+
+    def test_a_phantom_in_an_index_is_refused(self) -> None:
+        self.db.execute("BEGIN")
+        self.assertEqual(rows(self.db, "SELECT id FROM event WHERE name = 'x'"), [])
+        self.add(self.db, 1, 1)
+        self.rival.execute("INSERT INTO event(name) VALUES('x')")
+        self.fails(REFUSED, self.db, "COMMIT")
+
+    def test_a_replay_that_would_end_its_transaction_early_commits_nothing(self) -> None:
+        self.db.executescript("""BEGIN; INSERT OR ROLLBACK INTO event(name) VALUES('x');
+                                 UPDATE account SET balance = 0""")
+        self.rival.execute("INSERT INTO event(name) VALUES('x')")
+        self.fails(REFUSED, self.db, "COMMIT")
+        self.assertEqual(self.balances(), [100] * 3)
+
+    def test_a_count_of_changes_that_was_seen_must_hold(self) -> None:
+        self.db.execute("BEGIN")
+        self.assertEqual(self.db.execute("DELETE FROM account WHERE balance = 100").rowcount, 3)
+        self.add(self.rival, 1, 10)
+        self.fails(REFUSED, self.db, "COMMIT")
+
+    def test_a_reader_keeps_its_snapshot_and_is_never_refused(self) -> None:
+        self.db.execute("BEGIN")
+        before = rows(self.db, "SELECT * FROM account")
+        self.add(self.rival, 1, 10)
+        self.assertEqual(rows(self.db, "SELECT * FROM account"), before)
+        self.db.commit()
+
+    def test_a_writer_under_an_old_schema_maintains_the_new_index(self) -> None:
+        self.db.execute("BEGIN")
+        self.add(self.db, 1, 1)
+        self.rival.execute("CREATE INDEX by_balance ON account(balance)")
+        self.db.commit()
+        self.assertEqual(
+            rows(self.rival, "SELECT id FROM account INDEXED BY by_balance WHERE balance = 101"), [(1,)])
+
+    def test_a_table_that_was_found_missing_must_stay_so(self) -> None:
+        self.db.execute("BEGIN")
+        self.add(self.db, 1, 1)
+        self.fails("SQLITE_ERROR", self.db, "SELECT * FROM migrated", "no such table")
+        self.rival.execute("CREATE TABLE migrated(a)")
+        self.fails(REFUSED, self.db, "COMMIT")
+
+    def test_fts5_loses_no_segment_to_its_cache(self) -> None:
+        self.db.executescript("""CREATE VIRTUAL TABLE f USING fts5(x);
+                                 INSERT INTO f(rowid, x) VALUES(1, 'all');
+                                 SELECT * FROM f('all'); BEGIN; INSERT INTO f(rowid, x) VALUES(2, 'all')""")
+        self.rival.execute("INSERT INTO f(rowid, x) VALUES(3, 'all')")
+        self.db.commit()
+        self.assertEqual(rows(self.rival, "SELECT rowid FROM f('all')"), [(1,), (2,), (3,)])
+        self.rival.execute("INSERT INTO f(f) VALUES('integrity-check')")
+
+    def test_the_data_version_changes_only_with_others_commits(self) -> None:
+        before = one(self.db, "PRAGMA data_version")
+        self.add(self.db, 1, 1)
+        self.db.executescript(
+            "BEGIN IMMEDIATE; DELETE FROM account WHERE id = 3; COMMIT; BEGIN IMMEDIATE; COMMIT")
+        self.assertEqual(one(self.db, "PRAGMA data_version"), before)
+        self.db.execute("BEGIN")
+        self.add(self.db, 1, 1)
+        self.add(self.rival, 2, 1)
+        self.db.commit()
+        self.assertNotEqual(one(self.db, "PRAGMA data_version"), before)
+
+
+class Rowids(Accounts):
+    def test_they_rise_in_the_order_of_the_commits(self) -> None:
+        self.db.executescript("BEGIN; INSERT INTO event(name) VALUES('began first')")
+        self.rival.execute("INSERT INTO event(name) VALUES('committed first')")
+        self.db.commit()
+        self.assertEqual(rows(self.db, "SELECT * FROM event"), [(1, "committed first"), (2, "began first")])
+        self.assertEqual(one(self.db, "SELECT last_insert_rowid()"), 2)
+
+    def test_one_that_was_seen_is_never_changed(self) -> None:
+        self.db.execute("BEGIN")
+        self.assertEqual(self.db.execute("INSERT INTO event(name) VALUES('a')").lastrowid, 1)
+        self.rival.execute("INSERT INTO event(name) VALUES('b')")
+        self.fails(REFUSED, self.db, "COMMIT")
+
+    def test_autoincrement_uses_no_id_again(self) -> None:
+        self.db.executescript("BEGIN; INSERT INTO event(name) VALUES('slow')")
+        self.rival.executescript("INSERT INTO event(name) VALUES('a'), ('b'); DELETE FROM event")
+        self.db.commit()
+        self.assertEqual(rows(self.db, "SELECT * FROM event"), [(3, "slow")])
+
+
+class Turns(Accounts):
+    def assert_rival_is_shut_out(self) -> None:
+        self.fails("SQLITE_BUSY", self.rival, "BEGIN EXCLUSIVE", "^database is locked$")
+
+    def test_immediate_and_exclusive_shut_out_every_commit(self) -> None:
+        for begin in "BEGIN IMMEDIATE", "BEGIN EXCLUSIVE":
+            self.db.execute(begin)
+            self.fails("SQLITE_BUSY", self.rival, "BEGIN IMMEDIATE")
+            self.fails("SQLITE_BUSY_TIMEOUT", self.rival, "DELETE FROM account", "^database is locked$")
+            self.add(self.db, 1, one(self.db, "SELECT count(*) FROM account"))
+            self.db.commit()
+        self.assertEqual(self.balances(), [106, 100, 100])
+
+    def test_a_commit_that_was_held_off_cannot_seem_to_succeed_later(self) -> None:
+        self.db.execute("BEGIN")
+        self.add(self.db, 1, 1)
+        self.rival.execute("BEGIN IMMEDIATE")
+        self.fails(REFUSED, self.db, "COMMIT", "busy timeout")
+        self.rival.commit()
+        self.fails(REFUSED, self.db, "COMMIT")
+        self.assertEqual(self.balances(), [100] * 3)
+
+    def test_a_change_of_the_schema_has_the_turn(self) -> None:
+        self.db.executescript("BEGIN; SELECT * FROM account; CREATE INDEX by_balance ON account(balance)")
+        self.assert_rival_is_shut_out()
+
+    def test_many_writers_is_stored_and_lets_immediate_run_side_by_side(self) -> None:
+        self.assertEqual(one(self.db, "PRAGMA wharf_writers"), "default")
+        self.connect().execute("PRAGMA wharf_writers=many")
+        for db in self.db, self.rival:
+            db.execute("BEGIN IMMEDIATE")
+            self.add(db, 1, 1)
+        self.db.commit()
+        self.rival.commit()
+        self.assertEqual((self.balances()[0], one(self.connect(), "PRAGMA wharf_writers")), (102, "many"))
+        self.db.execute("BEGIN EXCLUSIVE")
+        self.assert_rival_is_shut_out()
+        self.db.commit()
+        self.rival.execute("PRAGMA wharf_writers=default")
+        self.db.execute("BEGIN IMMEDIATE")
+        self.assert_rival_is_shut_out()
+        self.fails("SQLITE_ERROR", self.db, "PRAGMA wharf_writers=few", "default or many")
+
+    def test_a_statement_that_shows_its_rows_before_it_commits_has_the_turn(self) -> None:
+        statement = C.prepare(self.db, "INSERT INTO event(name) VALUES('a') RETURNING id")
+        self.assertEqual(C.api.sqlite3_step(statement), sqlite3.SQLITE_ROW)
+        self.assert_rival_is_shut_out()
+        self.assertEqual(C.api.sqlite3_finalize(statement), 0)
+        self.assertEqual(rows(self.rival, "SELECT * FROM event"), [(1, "a")])
+
+    def test_a_blob_is_written_in_turn(self) -> None:
+        self.db.execute("UPDATE account SET balance = zeroblob(3)")
+        with self.db.blobopen("account", "balance", 2) as blob:
+            blob.write(b"ab")
+            self.assert_rival_is_shut_out()
+        self.assertEqual(self.balances(), [bytes(3), b"ab\0", bytes(3)])
+
+    def test_an_attached_file_is_written_in_turn_and_not_if_the_main_one_is_refused(self) -> None:
+        other = self.connect("other.db")
+        other.execute("CREATE TABLE t(a)")
+        self.db.execute("ATTACH ? AS other", (str(self.folder / "other.db"),))
+        self.lose_an_update()
+        self.db.execute("INSERT INTO other.t VALUES(1)")
+        self.fails("SQLITE_BUSY", other, "BEGIN EXCLUSIVE")
+        self.fails(REFUSED, self.db, "COMMIT")
+        self.assertEqual(rows(other, "SELECT * FROM t"), [])
+
+
+class Hazards(Accounts):
+    def test_pythons_commit_hears_of_a_refusal(self) -> None:
+        self.lose_an_update()
+        for _ in range(2):
+            self.assertRaisesRegex(sqlite3.OperationalError, "database is locked", self.db.commit)
+        self.assertEqual(self.balances(), [110, 100, 100])
+
+    def test_finalize_gives_the_refusal_too(self) -> None:
+        self.lose_an_update()
+        for _ in range(2):
+            statement = C.prepare(self.db, "COMMIT")
+            self.assertEqual(C.api.sqlite3_step(statement), sqlite3.SQLITE_BUSY)
+            self.assertEqual(C.api.sqlite3_finalize(statement), sqlite3.SQLITE_BUSY)
+
+    def test_a_refused_transaction_fails_until_it_is_rolled_back(self) -> None:
+        self.lose_an_update()
+        for sql in "COMMIT", "DELETE FROM account", "SELECT * FROM account", "COMMIT":
+            self.fails(REFUSED, self.db, sql)
+        self.db.execute("ROLLBACK")
+        self.add(self.db, 1, 1)
+        self.assertEqual(self.balances(), [111, 100, 100])
+
+    def test_so_does_one_that_a_savepoint_began(self) -> None:
+        self.lose_an_update("SAVEPOINT outer")
+        for _ in range(2):
+            self.fails(REFUSED, self.db, "RELEASE outer")
+        self.db.execute("ROLLBACK TO outer")
+        self.db.execute("RELEASE outer")
+        self.assertEqual((self.balances(), self.db.in_transaction), ([110, 100, 100], False))
+
+    def test_a_programs_function_is_never_called_again(self) -> None:
+        calls = []
+        self.db.create_function("send_mail", 0, lambda: calls.append(1))
+        self.db.execute("BEGIN")
+        self.add(self.db, 1, 1)
+        rows(self.db, "SELECT send_mail()")
+        self.add(self.rival, 1, 10)
+        self.fails(REFUSED, self.db, "COMMIT")
+        self.assertEqual(calls, [1])
+
+    def test_one_that_is_deterministic_is(self) -> None:
+        self.db.create_function("twice", 1, lambda number: 2 * number, deterministic=True)
+        self.db.executescript("BEGIN; UPDATE account SET balance = twice(balance)")
+        self.add(self.rival, 1, 10)
+        self.db.commit()
+        self.assertEqual(self.balances(), [220, 200, 200])
+
+    def test_a_connection_with_a_hook_takes_turns(self) -> None:
+        calls = []
+        hook = ctypes.CFUNCTYPE(None)(lambda: calls.append(1))
+        C.api.sqlite3_update_hook(C.handle(self.db), hook, None)
+        self.db.execute("BEGIN")
+        self.add(self.db, 1, 1)
+        self.fails("SQLITE_BUSY", self.rival, "BEGIN EXCLUSIVE")
+        self.db.commit()
+        self.assertEqual(calls, [1])
+
+    def test_a_replay_runs_each_statement_under_the_settings_that_it_had(self) -> None:
+        self.db.executescript("BEGIN; INSERT INTO event(name) VALUES('a'); PRAGMA query_only=ON")
+        self.rival.execute("INSERT INTO event(name) VALUES('b')")
+        self.db.commit()
+        self.assertEqual(
+            (one(self.db, "SELECT count(*) FROM event"), one(self.db, "PRAGMA query_only")), (2, 1))
+
+    def test_a_query_that_outlives_its_commit_keeps_its_view(self) -> None:
+        query = self.db.execute("SELECT balance FROM account")
+        self.add(self.db, 3, 1)
+        self.add(self.rival, 3, 10)
+        self.assertEqual(query.fetchall(), [(100,), (100,), (101,)])
+
+    def test_a_query_that_outlives_a_rollback_keeps_its_view_and_holds_up_nobody(self) -> None:
+        self.db.executescript("BEGIN IMMEDIATE; UPDATE account SET balance = 0 WHERE id = 3")
+        query = self.db.execute("SELECT balance FROM account")
+        self.db.execute("ROLLBACK")
+        self.add(self.rival, 3, 10)
+        self.assertEqual(query.fetchall(), [(100,), (100,), (100,)])
+
+    def test_a_schema_with_a_number_that_has_come_round_is_read_again(self) -> None:
+        version = one(self.db, "PRAGMA schema_version")
+        self.add(self.db, 1, 1)
+        self.rival.executescript(
+            f"CREATE INDEX by_balance ON account(balance); PRAGMA schema_version = {version}")
+        self.add(self.db, 1, 1)
+        self.assertEqual(one(self.connect(), "PRAGMA integrity_check"), "ok")
+
+
+unittest.main()
