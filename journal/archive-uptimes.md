@@ -56,10 +56,20 @@ Without `/proc` each session counts as a boot of its own, so a step between two 
 
 ## The feed
 
-The feed gives a commit the time of the one before it if its clock is behind, so `feed_point_before` answered from times that nobody's clock had shown. Such a commit now notes the range of the fall in the root page, and times that touch it are refused.
-It is one range, so the times between two falls are refused too, until the first has expired. That needs no flag, and costs nothing until a clock falls.
+The feed had the same fault: one commit under a clock that was 2 s back, 4 s after the one before, was missing from `feed read --since`. It now calls the archive's rule, which moved into the engine as `RecordedClocks`.
 
-A step that reverses no two commits is still unseen there. The archive's rule would cure that, but every commit with a feed would have to read the uptime, and the feed would need a list of boots and a new format. It was not built.
+| where the feed keeps its clocks | for and against |
+|---|---|
+| one range of fallen times, in the root page | Built first. It missed every step that reversed no two commits. It also lay at offset 448, inside the room that the list of hosts had taken meanwhile, so each could overwrite the other |
+| the boot and uptime in every commit's row | 16 bytes a commit and a format flag, and a search would still need a list of the settings |
+| a new volume at each change, with the setting in its record | A flag too, and two more pages for each change |
+| a note at each change, after the pieces in a volume's tree | Chosen. Earlier releases read that tree only by exact keys, so it needs no flag, and the notes expire with their volume |
+
+A commit reads the uptime once more, and compares its setting with the cached note. Only if they differ does it take the careful reading, which a pause cannot spoil. No timing was made.
+
+The feed's times still never fall, so the true date of a commit behind a fall is lost. Its uptime is then taken as the latest that it can have been, which refuses more and never less.
+Unlike the archive, the feed forgets a setting when its commits expire. So a busy host gets answers again a day after a step, but a wrong setting that outlasts the feed is believed.
+Commits that an earlier release adds to a volume with notes count as made under the last note.
 
 ## Verification
 

@@ -3,13 +3,11 @@
 #pragma once
 
 #include "archive/catalog.h"
+#include "log/recorded_clocks.h"
 
 namespace wharf::archive {
 
 ClockReading read_own_clock();
-
-// For a `moment` of the reading's boot. Under the reading's own setting it goes by the dates, which are exact.
-bool is_before(const ClockReading& reading, const ClockReading& moment);
 
 // It runs on only within its boot, and never further than the date does.
 Odometer advanced(const Odometer& odometer, const ClockReading& now = read_own_clock());
@@ -39,36 +37,12 @@ class ClockNotes {
 
 // A commit, and the readings between which it was the last.
 struct Span {
+  RecordedClocks::Span readings() const { return {commit.number, commit.clock(), until}; }
+
   Moment commit;
   ClockReading until;
 };
 
-class RecordedClocks {
- public:
-  explicit RecordedClocks(Catalog& catalog);
-
-  // For a time that lies in the span by the dates: the moments outside it that the time could also mean.
-  // Nullopt if the span has no uptimes.
-  std::optional<std::vector<Uptime>> other_meanings(RecordTime time, Span span) const;
-  std::span<const int64_t> settings_of(uint64_t boot) const;
-
-  // For pruning. No commit that may have been made at `time` or later has an earlier date than this.
-  RecordTime earliest_date_since(RecordTime time) const;
-  // The earliest commit that may have been the last during the span, if that ends in another boot.
-  CommitNumber earliest_commit_in(const Span& span) const;
-
- private:
-  // The readings of one boot, from when it began to date the commits until another took over.
-  struct Run {
-    uint64_t boot;
-    Range uptimes;
-    Range numbers;  // `low` is among them
-  };
-  std::vector<const Run*> rivals_of(CommitNumber commit, Range times) const;
-
-  std::vector<ClockNote> notes_;
-  std::map<uint64_t, std::vector<int64_t>> settings_;  // by their boots, in rising order
-  std::vector<Run> runs_;
-};
+RecordedClocks recorded_clocks(Catalog& catalog);
 
 }  // namespace wharf::archive

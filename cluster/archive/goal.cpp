@@ -108,11 +108,12 @@ std::string points_of(const Candidates& found) {
 // The dates give the commits that were `found`. It throws unless the uptimes bear that out for one of them.
 void check_by_uptimes(Catalog& catalog, RecordTime time, std::span<const Span> spans,
                       const Candidates& found) {
-  const RecordedClocks clocks(catalog);
+  const RecordedClocks clocks = recorded_clocks(catalog);
   Candidates meant = found;
   bool has_uptimes = false, has_all = true;
   for (const Span& span : spans) {
-    const auto others = found.contains(id_of(span.commit)) ? clocks.other_meanings(time, span) : std::nullopt;
+    const auto others =
+        found.contains(id_of(span.commit)) ? clocks.other_meanings(time, span.readings()) : std::nullopt;
     if (!others) continue;
     if (others->empty()) return;
     has_uptimes = true;

@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 
+#include "base/interval.h"
 #include "replica/tap.h"
 
 namespace wharf::archive {
@@ -26,13 +27,7 @@ inline CommitId id_of(const Moment& commit) {
 }
 
 // The times, or the positions, above `low` and up to `high`. The state *at* one has the commits before it.
-struct Range {
-  uint64_t low = 0;
-  uint64_t high = 0;
-
-  bool has(uint64_t value) const { return low < value && value <= high; }
-  void widen(uint64_t value) { *this = {std::min(low, value), std::max(high, value)}; }
-};
+using Range = Interval;
 
 inline constexpr const char* head_name = "head/head";
 

@@ -58,7 +58,7 @@ class Pruner {
   Pruner(Store& store, RecordTime since, bool is_dry_run)
       : store_(store),
         is_dry_run_(is_dry_run),
-        clocks_(catalog_),
+        clocks_(recorded_clocks(catalog_)),
         since_(clocks_->earliest_date_since(since)) {}
 
   // An object that is ahead of the head only counts as young.
@@ -186,10 +186,11 @@ class Pruner {
     if (index == nullptr || index->header.parent.time >= since_) return step->numbers.low;
     Span span{index->header.parent, index->header.reach.clock()};
     for (const Moment& commit : index->commits) {
-      if (commit.time >= since_) return clocks_->earliest_commit_in({span.commit, commit.clock()});
+      if (commit.time >= since_)
+        return clocks_->earliest_commit_in(Span{span.commit, commit.clock()}.readings());
       span.commit = commit;
     }
-    return clocks_->earliest_commit_in(span);
+    return clocks_->earliest_commit_in(span.readings());
   }
 
   // The older bases are given up for this one, so it is read first.

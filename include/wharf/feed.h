@@ -68,7 +68,7 @@ struct FeedStatus {
 
 WHARF_API FeedStatus feed_status(Database& database);
 // The point after which the feed's commits are those made at `time` or later. Errc::feed_expired if some are gone,
-// and Errc::invalid_argument if a clock was set back near that time.
+// and Errc::invalid_argument with the possible points, if a step of the clock leaves that in doubt.
 WHARF_API Point feed_point_before(Database& database, FeedTime time);
 
 // ---- Reading it

@@ -3,7 +3,6 @@
 #include <array>
 
 #include "base/hooks.h"
-#include "feed/falls.h"
 #include "tree/hidden.h"
 #include "tree/leaks.h"
 #include "tree/right_edge.h"
@@ -37,9 +36,10 @@ uint64_t disk_bytes(const PageReader& pages, uint64_t key_bytes, uint64_t value_
          pages.page_bytes() / std::max<uint64_t>(rows_per_leaf, 1);
 }
 
-Volume add_volume(PageEditor& pages, const FeedMark& after) {
+Volume add_volume(PageEditor& pages, const FeedMark& after, const ClockNote& clock) {
   const Volume volume{after, tree::create_tree(pages), tree::create_tree(pages)};
   tree::put_volume(pages, volume);
+  if (clock.clock.uptime.boot != 0) put_clock_note(pages, volume, clock);
   return volume;
 }
 
@@ -75,7 +75,8 @@ CommitNumber last_past_limits(PageReader& pages, uint64_t now) {
 // It makes room for all that the new volume may get, so the feed stays within its size without a look at each commit.
 Volume turn_volume(PageEditor& pages, const Shelf& shelf, const FeedMark& last, uint64_t coming_bytes,
                    uint64_t now) {
-  const Volume newest = last.number == shelf.newest.after.number ? shelf.newest : add_volume(pages, last);
+  const Volume newest =
+      last.number == shelf.newest.after.number ? shelf.newest : add_volume(pages, last, shelf.clock);
   const std::vector<Volume> volumes = tree::list_volumes(pages);
   const uint64_t bytes = last.bytes + std::max(coming_bytes, shelf.settings.keep_bytes / volumes_per_limit);
   for (const Volume& volume : std::span(volumes).first(count_expired(volumes, shelf.settings, bytes, now)))
@@ -130,7 +131,9 @@ FeedMark last_mark(PageReader& pages, const Volume& volume, CommitNumber number)
 Shelf Shelf::read(PageReader& pages) {
   const std::optional<Volume> newest = tree::find_volume_after(pages, UINT64_MAX);
   if (!newest) fail_feed_damaged(pages);
-  return {Settings::read(pages), *newest};
+  Shelf shelf{Settings::read(pages), *newest, {}};
+  if (caught([&] { shelf.clock = find_clock_note(pages, *newest); }, Errc::corrupt)) fail_feed_damaged(pages);
+  return shelf;
 }
 
 void append(PageEditor& pages, const Shelf& shelf, const Signature& signature, const Stream& stream) {
@@ -150,9 +153,10 @@ void append(PageEditor& pages, const Shelf& shelf, const Signature& signature, c
   for (const std::span<const tree::Value> values : {rest.before, rest.after}) {
     for (const tree::Value& value : values) bytes += disk_bytes(pages, piece_key_bytes, value.size());
   }
-  const FeedMark mark{signature.point.number, signature.point.epoch, std::max(signature.time, last.time),
+  const ClockReading clock =
+      shelf.clock.covers(signature.clock) ? signature.clock : read_clock(signature.clock.uptime.boot);
+  const FeedMark mark{signature.point.number, signature.point.epoch, std::max(clock.time, last.time),
                       last.bytes + bytes};
-  if (signature.time < last.time) Falls::note(pages, last.time);
 
   Volume volume = shelf.newest;
   if (mark.bytes - volume.after.bytes > shelf.settings.keep_bytes / volumes_per_limit ||
@@ -164,15 +168,19 @@ void append(PageEditor& pages, const Shelf& shelf, const Signature& signature, c
   const size_t pieces = rest.before.size() + (rest.events.empty() ? 0 : 1) + rest.after.size();
   append_row(*edge, mark, pieces, signature.label, in_row);
   if (pieces != 0) add_pieces(pages, volume, mark.number, rest);
+  if (shelf.clock.covers(clock)) return;
+  reached("feed.noted_clock");
+  put_clock_note(pages, volume, {mark.number, clock, mark.time});
 }
 
 void start_after(PageEditor& pages, const Signature& signature) {
   const std::vector<Volume> volumes = tree::list_volumes(pages);
   const FeedMark last = volumes.empty() ? FeedMark{} : last_mark(pages, volumes.back());
-  if (signature.time < last.time) Falls::note(pages, last.time);
   for (const Volume& volume : volumes) discard_volume(pages, volume);
-  add_volume(pages, {signature.point.number, signature.point.epoch, std::max(signature.time, last.time),
-                     last.bytes});
+  const ClockReading clock = read_clock(signature.clock.uptime.boot);
+  const FeedMark mark{signature.point.number, signature.point.epoch, std::max(clock.time, last.time),
+                      last.bytes};
+  add_volume(pages, mark, {mark.number, clock, mark.time});
 }
 
 // Volumes that cannot be listed are let go of, since this is the cure for a damaged feed.
@@ -184,7 +192,6 @@ void remove(PageEditor& pages, const std::function<void(PageId root)>& discard) 
     lists = {std::exchange(root.volumes_root, 0), std::exchange(root.fed_tables_root, 0)};
   });
   Settings{.version = Settings::read(pages).version}.write(pages);
-  Falls().write(pages);
   for (const Volume& volume : volumes) {
     for (const PageId root : {volume.commits, volume.pieces}) discard(root);
   }
@@ -218,9 +225,13 @@ bool expire_through(PageEditor& pages, CommitNumber number) {
   }
   if (const FeedMark mark = last_mark(pages, kept, number); mark.number != kept.after.number) {
     const bool is_all = mark.number == last_mark(pages, kept).number;
+    ClockNote clock;
+    unrecorded(
+        "expiring is a cure for damage, and a time with no note is refused",
+        [&] { clock = find_clock_note(pages, kept); }, Errc::corrupt);
     is_all ? discard_volume(pages, kept) : tree::remove_volume(pages, kept);
     kept.after = mark;
-    is_all ? void(add_volume(pages, mark)) : tree::put_volume(pages, kept);
+    is_all ? void(add_volume(pages, mark, clock)) : tree::put_volume(pages, kept);
     return is_all;
   }
   const std::string end = commit_key(kept.after.number + 1);

@@ -9,6 +9,7 @@
 
 #include <span>
 
+#include "feed/clock_notes.h"
 #include "feed/settings.h"
 #include "tree/cursor.h"
 #include "tree/volumes.h"
@@ -24,12 +25,13 @@ struct Shelf {
 
   Settings settings;
   Volume newest;
+  ClockNote clock;  // the last
 };
 
 // Of the commit that is being built.
 struct Signature {
   Point point;
-  uint64_t time = 0;
+  ClockReading clock;  // a glance will do
   Bytes label;
 };
 

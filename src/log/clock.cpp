@@ -17,6 +17,11 @@ uint64_t identify_boot() {
   return (id.empty() ? platform::random_u64() : checksum(id)) | 1;
 }
 
+ClockReading glance_at_clock(uint64_t boot) {
+  const auto uptime = static_cast<uint64_t>(platform::uptime() / platform::millisecond);
+  return {record_time_now(), {boot, uptime}};
+}
+
 // A pause between the two looks would pass for a step of the clock.
 ClockReading read_clock(uint64_t boot) {
   for (platform::Nanos pause_max = platform::millisecond;; pause_max += pause_max / 8) {

@@ -32,5 +32,7 @@ struct ClockReading {
 
 uint64_t identify_boot();  // never 0. It is slow, and random if the kernel does not tell
 ClockReading read_clock(uint64_t boot);
+// It reads each clock only once, so a pause between the two can pass for a step.
+ClockReading glance_at_clock(uint64_t boot);
 
 }  // namespace wharf

@@ -22,9 +22,13 @@ void install(AtomicPair<LogPosition>& pair, LogPosition end, uint64_t value) {
 
 }  // namespace
 
-ClockReading read_clock(const Region& region) {
+uint64_t boot_of(const Region& region) {
   if (region->node.boot.load() == 0) region->node.boot.compare_exchange(0, identify_boot());
-  return read_clock(region->node.boot.load());
+  return region->node.boot.load();
+}
+
+ClockReading read_clock(const Region& region) {
+  return read_clock(boot_of(region));
 }
 
 NodeRecord node_record(const Region& region) {

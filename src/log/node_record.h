@@ -59,6 +59,7 @@ struct NodeStep {
 };
 using NodeEdit = std::function<void(NodeStep&)>;
 
+uint64_t boot_of(const Region& region);  // the same for all who share the region
 // What a record that this node made now would say.
 ClockReading read_clock(const Region& region);
 

@@ -1,12 +1,10 @@
 // Starting, setting, expiring and ending the feed, and describing it.
-#include <iomanip>
 #include <set>
 
 #include "api/running_body.h"
 #include "api/state.h"
 #include "base/hooks.h"
 #include "base/record_tables.h"
-#include "feed/falls.h"
 #include "ops/brief_snapshot.h"
 #include "ops/feed_points.h"
 #include "store/root.h"
@@ -217,41 +215,6 @@ FeedStatus feed_status(Database& database) {
       .start_time = ops::time_of(start),
       .last = ops::point_of(last),
       .last_time = ops::time_of(last)};
-}
-
-// Times never fall, so it halves the range of numbers.
-Point feed_point_before(Database& database, FeedTime time) {
-  const txn::Engine::WorkspacePtr snapshot =
-      ops::look_at_feeds_ends(Database::State::engine_behind(database));
-  PageReader& pages = snapshot->lane();
-  if (!feed::is_enabled(pages)) ops::fail_no_feed(pages.path());
-  const auto mark_at = [&](CommitNumber number) {
-    return feed::last_mark(pages, tree::find_volume_after(pages, number).value(), number);
-  };
-  const feed::FeedMark last = feed::last_mark(pages, feed::Shelf::read(pages).newest);
-  feed::FeedMark before = tree::list_volumes(pages).front().after;
-  if (ops::time_of(before) >= time) {
-    fail(Errc::feed_expired, pages.path(), "its feed does not reach back to that time; it starts ",
-         (ops::time_of(before) - time).count() + 1, " ms later, after commit ", before.number);
-  }
-  uint64_t next_time = UINT64_MAX;
-  for (CommitNumber low = before.number, high = last.number; low < high;) {
-    const CommitNumber middle = high - (high - low) / 2;
-    if (const feed::FeedMark mark = mark_at(middle); ops::time_of(mark) < time) {
-      before = mark;
-      low = middle;
-    } else {
-      next_time = mark.time;
-      high = middle - 1;
-    }
-  }
-  if (feed::Falls::read(pages).touches(before.time, next_time)) {
-    fail(Errc::invalid_argument, pages.path(),
-         "its feed cannot tell which commits came before that time, since a clock was set back; give a point "
-         "instead. The last that is dated before it is ",
-         before.number, "@", std::hex, std::setfill('0'), std::setw(16), before.epoch);
-  }
-  return ops::point_of(before);
 }
 
 }  // namespace wharf

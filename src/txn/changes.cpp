@@ -1,6 +1,7 @@
 #include "txn/changes.h"
 
 #include "base/hooks.h"
+#include "log/node_record.h"
 #include "txn/apply.h"
 #include "txn/commit_count.h"
 #include "txn/counter.h"
@@ -17,12 +18,8 @@ constexpr size_t leaves_per_read = 5;
 
 }  // namespace
 
-uint64_t feed_time_now() {
-  return std::clamp<int64_t>(platform::file_time_now() / platform::millisecond, 0, record_time_max);
-}
-
 feed::Signature sign(const Committer& committer, const Options& options) {
-  return {committer.next_point(), feed_time_now(), options.label};
+  return {committer.next_point(), glance_at_clock(boot_of(committer.region())), options.label};
 }
 
 Changes::Fed Changes::fed(uint64_t id, const TableWrites* table) {

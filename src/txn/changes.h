@@ -54,6 +54,5 @@ class Changes {
 
 // For the commit that `committer` is building.
 feed::Signature sign(const Committer& committer, const Options& options);
-uint64_t feed_time_now();
 
 }  // namespace wharf::txn

@@ -2,6 +2,7 @@
 #include "archive/clocks.h"
 
 #include <ctime>
+#include <random>
 #include <thread>
 
 #include "api/state.h"
@@ -326,33 +327,124 @@ TEST_F(SetClock, ThatIsRightLeavesTwoNotesForEachBoot) {
   EXPECT_EQ(files_in(ClockNote::folder).size(), 7U);
 }
 
-TEST_F(SetClock, ThatFallsLeavesTheFeedNoWrongPoint) {
-  const auto in_feed_at = [&](RecordTime time) {
+class FeedUnderSetClock : public SetClock {
+ protected:
+  FeedUnderSetClock() { enable_feed(database(), {}, {.keep_age = 1000 * 24h}); }
+
+  // The point, or else the error.
+  std::string in_feed_at(RecordTime time) {
     std::string point;
     const auto look = [&] { point = cli::point_text(feed_point_before(database(), FeedTime(time * 1ms))); };
-    const std::optional<Error> error = caught(look, Errc::invalid_argument);
+    const std::optional<Error> error = caught(look, Errc::invalid_argument, Errc::feed_expired);
     return error ? error->what() : point;
-  };
+  }
+  static auto is_refused_with(const std::string& point) {
+    return AllOf(HasSubstr("a clock was stepped"), HasSubstr(" " + point));
+  }
+};
+
+TEST_F(FeedUnderSetClock, RefusesATimeNearAStepThatReversesNoCommits) {
+  const std::string wanted = commit();
+  pass(hour);
+  const RecordTime well_between = true_time();
+  pass(hour);
+  const RecordTime time = true_time();
+  set_error(-2 * second);
+  const std::string last = commit();
+  set_error(0);
+  EXPECT_THAT(in_feed_at(time), AllOf(is_refused_with(wanted), is_refused_with(last)));
+  EXPECT_EQ(in_feed_at(well_between), wanted);
+}
+
+TEST_F(FeedUnderSetClock, RefusesTheTimesAroundAFall) {
   for (const int64_t error : {-hour, hour}) {
-    enable_feed(database());
+    restart(day, 0);
     const std::string first = commit();
+    pass(3 * hour);
     const RecordTime long_before = true_time();
-    commit();
-    pass(2 * hour);
-    commit();
-    std::vector<RecordTime> times{true_time()};
+    pass(3 * hour);
+    const std::string before = commit();
+    const RecordTime early = true_time();
     set_error(error);
-    commit();
-    times.push_back(true_time());
+    const std::string misdated = commit();
+    const RecordTime late = true_time();
     set_error(0);
     commit();
-    pass(2 * hour);
+    pass(3 * hour);
     const std::string last = commit();
-    EXPECT_THAT(in_feed_at(times[0]), HasSubstr("a clock was set back"));
-    EXPECT_THAT(in_feed_at(times[1]), HasSubstr("a clock was set back"));
+    pass(3 * hour);
+    EXPECT_THAT(in_feed_at(early), is_refused_with(before));
+    EXPECT_THAT(in_feed_at(late), is_refused_with(misdated));
     EXPECT_EQ(in_feed_at(long_before), first);
     EXPECT_EQ(in_feed_at(true_time()), last);
+  }
+}
+
+TEST_F(FeedUnderSetClock, KnowsOfAStepSinceTheLastCommit) {
+  restart(day, -hour);
+  const std::string wanted = commit();
+  const RecordTime time = true_time();
+  commit();
+  set_error(0);
+  EXPECT_THAT(in_feed_at(time), is_refused_with(wanted));
+}
+
+TEST_F(FeedUnderSetClock, RefusesTheTimesBesideABootThatOthersContradict) {
+  for (const int64_t error : {-day, day}) {
+    restart(3 * day, 0);
+    commit();
+    restart(hour, error);
+    const RecordTime before = true_time();
+    commit();
+    const RecordTime after = true_time();
+    restart(hour, 0);
+    commit();
+    commit();
+    EXPECT_THAT(in_feed_at(before), HasSubstr("a clock was stepped"));
+    EXPECT_THAT(in_feed_at(after), HasSubstr("a clock was stepped"));
+  }
+}
+
+TEST_F(FeedUnderSetClock, AnswersThroughRestartsSmallCorrectionsAndExpiry) {
+  enable_feed(database(), {}, {.keep_age = 100 * 24h});  // so that volumes turn
+  std::vector<std::pair<std::string, RecordTime>> moments;
+  for (int64_t step = 0; step < 30; ++step) {
+    step % 4 == 3 ? restart(day, 0) : set_error(step % 4 * 5);
+    const std::string point = commit();
+    moments.emplace_back(point, true_time());
+    pass(step % 2 * day);
+  }
+  for (const auto& [point, time] : moments) EXPECT_EQ(in_feed_at(time), point);
+  for (const auto& [point, time] : moments) {
+    expire_feed(database(), cli::parse_point(point));
+    EXPECT_EQ(in_feed_at(time), point);
+    EXPECT_THAT(in_feed_at(time - 5 * second), HasSubstr("does not reach back"));
+  }
+}
+
+// Each boot has a commit under a right clock.
+TEST_F(FeedUnderSetClock, GivesNoWrongPointUnderRandomClocks) {
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    std::mt19937_64 random(seed);
+    const auto any_span = [&] { return std::array{3 * second, hour, day}.at(random() % 3); };
     disable_feed(database());
+    restart(day, 0);
+    enable_feed(database(), {}, {.keep_age = 1000 * 24h});
+    std::vector<std::pair<std::string, RecordTime>> moments;
+    for (int step = 0; step < 10; ++step) {
+      if (random() % 4 == 0) {
+        restart(any_span(), 0);
+      } else if (random() % 3 == 0) {
+        set_error(any_span() * (static_cast<int64_t>(random() % 3) - 1));
+      }
+      const std::string point = commit();
+      moments.emplace_back(point, true_time());
+      pass(any_span());
+      moments.emplace_back(point, true_time());
+      pass(any_span());
+    }
+    for (const auto& [point, time] : moments)
+      EXPECT_THAT(in_feed_at(time), testing::AnyOf(point, HasSubstr("a clock was stepped"))) << seed;
   }
 }
 

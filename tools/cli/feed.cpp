@@ -200,8 +200,12 @@ Exit expire(const Program& program, const Arguments& given) {
   const FeedTime before = given.before ? parse_time(*given.before) : FeedTime();
   Database database = program.open(Use::change);
   const FeedStatus feed = status_of_feed(program, database);
-  if (!through) through = before > feed.start_time ? feed_point_before(database, before) : feed.start;
-  expire_feed(database, *through);
+  try {
+    if (!through) through = feed_point_before(database, before);
+  } catch (const Error& error) {
+    if (error.code() != Errc::feed_expired) throw;  // all that came before the time is gone already
+  }
+  expire_feed(database, through.value_or(feed.start));
   return success;
 }
 

@@ -4,10 +4,11 @@
 #include <mutex>
 
 #include "base/hooks.h"
+#include "feed/shelf.h"
+#include "log/clock.h"
 #include "tree/catalog.h"
 #include "tree/epochs.h"
 #include "tree/space.h"
-#include "txn/changes.h"
 #include "txn/large/layer_set.h"
 
 namespace wharf::txn {
@@ -46,7 +47,7 @@ bool expire_feed_in_place(Lane& lane, Chunker& chunker, const Deadline& deadline
   lane.pin(Start::ordered);
   unrecorded(
       "the read has recorded it, and a check reports it",
-      [&] { through = feed::last_to_expire(lane, feed_time_now()); }, Errc::corrupt, Errc::io);
+      [&] { through = feed::last_to_expire(lane, record_time_now()); }, Errc::corrupt, Errc::io);
   lane.unpin();
   for (bool is_done = through == 0; !is_done; is_done = is_done || deadline.passed())
     chunker.commit(lane, [&](Chunk& pages) { is_done = feed::expire_through(pages, through); });
@@ -55,7 +56,7 @@ bool expire_feed_in_place(Lane& lane, Chunker& chunker, const Deadline& deadline
 
 // A damaged feed holds up no other cleanup. A check reports it.
 void trim_feed(Lane& lane, Chunker& chunker) {
-  const uint64_t now = feed_time_now();
+  const uint64_t now = record_time_now();
   bool is_due = false;
   lane.pin(Start::ordered);
   unrecorded(
