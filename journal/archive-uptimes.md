@@ -71,6 +71,9 @@ The feed's times still never fall, so the true date of a commit behind a fall is
 Unlike the archive, the feed forgets a setting when its commits expire. So a busy host gets answers again a day after a step, but a wrong setting that outlasts the feed is believed.
 Commits that an earlier release adds to a volume with notes count as made under the last note.
 
+`keep_age` went by dates too, so a clock that leapt a month ahead emptied the feed. A volume that is old by its date now has the leap taken off: the present setting less the first that this boot noted from the volume's end on.
+Time between boots still goes by the dates. Counting none of it, as the archive's odometer does, would keep erased rows for many days on a host that is seldom up.
+
 ## Verification
 
 `archive verify` listed again for as long as objects were going, so beside steady pruning it outwaited real damage and exited with 0. It now takes a hold under which a pruning removes nothing. One who may not write a hold gets an error after 16 listings.

@@ -49,37 +49,60 @@ void discard_volume(PageEditor& pages, const Volume& volume) {
   for (const PageId root : {volume.commits, volume.pieces}) tree::discard_tree(pages, root);
 }
 
-bool is_too_old(const Settings& settings, const FeedMark& mark, uint64_t now) {
-  return now > mark.time && now - mark.time > settings.keep_milliseconds;
+// How far the clock has been set ahead in this boot since that commit, which the first of the volumes has.
+uint64_t leap_since(PageReader& pages, std::span<const Volume> volumes, CommitNumber commit,
+                    const ClockReading& now) {
+  ClockNote note = find_clock_note(pages, volumes.front(), commit);
+  for (const Volume& volume : volumes) {
+    if (note.clock.uptime.boot == now.uptime.boot || volume.pieces == 0) break;
+    for (const ClockNote& later : list_clock_notes(pages, volume)) {
+      if (later.commit > commit && note.clock.uptime.boot != now.uptime.boot) note = later;
+    }
+  }
+  if (note.clock.uptime.boot != now.uptime.boot || note.covers(now)) return 0;
+  return now.setting() > note.clock.setting() ? now.setting() - note.clock.setting() : 0;
+}
+
+// Of the first of at least two volumes.
+bool is_too_old(PageReader& pages, std::span<const Volume> volumes, const Settings& settings,
+                const ClockReading& now) {
+  const FeedMark& last = volumes[1].after;
+  if (now.time <= last.time || now.time - last.time <= settings.keep_milliseconds) return false;
+  uint64_t leap = 0;
+  unrecorded(
+      "damage must not hold up expiry, and a check reports it",
+      [&] { leap = leap_since(pages, volumes, last.number, now); }, Errc::corrupt, Errc::io);
+  return now.time - last.time - settings.keep_milliseconds > leap;
 }
 
 // How many of the oldest volumes must go, if the feed is to grow to `bytes`. The newest is never among them.
-size_t count_expired(std::span<const Volume> volumes, const Settings& settings, uint64_t bytes,
-                     uint64_t now) {
-  size_t count = 0;
-  while (count + 1 < volumes.size() && (bytes - volumes[count].after.bytes > settings.keep_bytes ||
-                                        is_too_old(settings, volumes[count + 1].after, now)))
-    ++count;
+size_t count_expired(PageReader& pages, std::span<const Volume> volumes, const Settings& settings,
+                     uint64_t bytes, const ClockReading& now) {
+  size_t count = volumes.size() - 1;
+  while (count > 0 && bytes - volumes[count - 1].after.bytes <= settings.keep_bytes &&
+         !is_too_old(pages, volumes.subspan(count - 1), settings, now))
+    --count;
   return count;
 }
 
-CommitNumber last_past_limits(PageReader& pages, uint64_t now) {
+CommitNumber last_past_limits(PageReader& pages, const ClockReading& now) {
   std::vector<Volume> volumes = tree::list_volumes(pages);
   if (volumes.empty()) return 0;
   const FeedMark last = last_mark(pages, volumes.back());
   if (last.number != volumes.back().after.number) volumes.push_back({last});
-  const size_t count = count_expired(volumes, Settings::read(pages), last.bytes, now);
+  const size_t count = count_expired(pages, volumes, Settings::read(pages), last.bytes, now);
   return count == 0 ? 0 : volumes[count].after.number;
 }
 
 // It makes room for all that the new volume may get, so the feed stays within its size without a look at each commit.
 Volume turn_volume(PageEditor& pages, const Shelf& shelf, const FeedMark& last, uint64_t coming_bytes,
-                   uint64_t now) {
+                   const ClockReading& now) {
   const Volume newest =
       last.number == shelf.newest.after.number ? shelf.newest : add_volume(pages, last, shelf.clock);
   const std::vector<Volume> volumes = tree::list_volumes(pages);
   const uint64_t bytes = last.bytes + std::max(coming_bytes, shelf.settings.keep_bytes / volumes_per_limit);
-  for (const Volume& volume : std::span(volumes).first(count_expired(volumes, shelf.settings, bytes, now)))
+  for (const Volume& volume :
+       std::span(volumes).first(count_expired(pages, volumes, shelf.settings, bytes, now)))
     discard_volume(pages, volume);
   return newest;
 }
@@ -162,7 +185,7 @@ void append(PageEditor& pages, const Shelf& shelf, const Signature& signature, c
   if (mark.bytes - volume.after.bytes > shelf.settings.keep_bytes / volumes_per_limit ||
       mark.time - volume.after.time > shelf.settings.keep_milliseconds / volumes_per_limit ||
       sometimes("feed.turns_volume_early")) {
-    volume = turn_volume(pages, shelf, last, bytes, mark.time);
+    volume = turn_volume(pages, shelf, last, bytes, clock);
     edge.emplace(pages, volume.commits);
   }
   const size_t pieces = rest.before.size() + (rest.events.empty() ? 0 : 1) + rest.after.size();
@@ -200,16 +223,16 @@ void remove(PageEditor& pages, const std::function<void(PageId root)>& discard) 
   }
 }
 
-bool needs_trimming(PageReader& pages, uint64_t now) {
+bool needs_trimming(PageReader& pages, const ClockReading& now) {
   return last_past_limits(pages, now) != 0;
 }
 
-CommitNumber last_to_expire(PageReader& pages, uint64_t now) {
+CommitNumber last_to_expire(PageReader& pages, const ClockReading& now) {
   const CommitNumber number = last_past_limits(pages, now);
   return number != 0 && number == last_mark(pages, Shelf::read(pages).newest).number ? number - 1 : number;
 }
 
-void trim(PageEditor& pages, uint64_t now) {
+void trim(PageEditor& pages, const ClockReading& now) {
   if (!needs_trimming(pages, now)) return;
   const Shelf shelf = Shelf::read(pages);
   turn_volume(pages, shelf, last_mark(pages, shelf.newest), 0, now);

@@ -51,11 +51,11 @@ void start_after(PageEditor& pages, const Signature& signature);
 void remove(PageEditor& pages, const std::function<void(PageId root)>& discard);
 
 // Whether `trim` would do anything, were it called now.
-bool needs_trimming(PageReader& pages, uint64_t now);
+bool needs_trimming(PageReader& pages, const ClockReading& now);
 // For a feed that has had no commits to do it, or whose limits have been lowered.
-void trim(PageEditor& pages, uint64_t now);
+void trim(PageEditor& pages, const ClockReading& now);
 // The last commit that `trim` would take, or 0. It spares the very last, so that expiring the rest needs no new volume.
-CommitNumber last_to_expire(PageReader& pages, uint64_t now);
+CommitNumber last_to_expire(PageReader& pages, const ClockReading& now);
 // One step of erasing the commits up to that number. The first puts them all out of sight. Returns true after the last.
 bool expire_through(PageEditor& pages, CommitNumber number);
 

@@ -422,6 +422,28 @@ TEST_F(FeedUnderSetClock, AnswersThroughRestartsSmallCorrectionsAndExpiry) {
   }
 }
 
+TEST_F(FeedUnderSetClock, AgesByTheUptimeWhenTheClockLeapsAhead) {
+  for (const bool restarts : {false, true}) {
+    disable_feed(database());
+    enable_feed(database(), {}, {.keep_age = 24h});
+    const uint64_t young = cli::parse_point(commit()).number;
+    const auto is_kept = [&] {
+      for (int count = 0; count < 3; ++count) {
+        commit();
+        pass(2 * hour);
+      }
+      database().checkpoint();
+      return feed_status(database()).start.number < young;
+    };
+    if (restarts) restart(hour, error_);
+    commit();
+    set_error(error_ + 30 * day);
+    EXPECT_TRUE(is_kept());
+    pass(day);
+    EXPECT_FALSE(is_kept());
+  }
+}
+
 // Each boot has a commit under a right clock.
 TEST_F(FeedUnderSetClock, GivesNoWrongPointUnderRandomClocks) {
   for (uint64_t seed = 0; seed < 40; ++seed) {

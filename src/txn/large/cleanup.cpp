@@ -5,7 +5,7 @@
 
 #include "base/hooks.h"
 #include "feed/shelf.h"
-#include "log/clock.h"
+#include "log/node_record.h"
 #include "tree/catalog.h"
 #include "tree/epochs.h"
 #include "tree/space.h"
@@ -47,7 +47,8 @@ bool expire_feed_in_place(Lane& lane, Chunker& chunker, const Deadline& deadline
   lane.pin(Start::ordered);
   unrecorded(
       "the read has recorded it, and a check reports it",
-      [&] { through = feed::last_to_expire(lane, record_time_now()); }, Errc::corrupt, Errc::io);
+      [&] { through = feed::last_to_expire(lane, read_clock(lane.committer().region())); }, Errc::corrupt,
+      Errc::io);
   lane.unpin();
   for (bool is_done = through == 0; !is_done; is_done = is_done || deadline.passed())
     chunker.commit(lane, [&](Chunk& pages) { is_done = feed::expire_through(pages, through); });
@@ -56,7 +57,7 @@ bool expire_feed_in_place(Lane& lane, Chunker& chunker, const Deadline& deadline
 
 // A damaged feed holds up no other cleanup. A check reports it.
 void trim_feed(Lane& lane, Chunker& chunker) {
-  const uint64_t now = record_time_now();
+  const ClockReading now = read_clock(lane.committer().region());
   bool is_due = false;
   lane.pin(Start::ordered);
   unrecorded(
