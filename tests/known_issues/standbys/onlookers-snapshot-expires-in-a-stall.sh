@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# A quorum's primary confirms a commit, and its relay is paused at once. A user who may only read takes a local snapshot during
+# A quorum's primary confirms a commit, and its relay is paused at once. A user who may only read takes a snapshot with at_least during
 # a checkpoint, and reads after it. Right: the read succeeds. CONTROL=1 waits a second before the pause.
 source "$(dirname "$0")/../lib.sh"
 source "$support/hosts.bash"
@@ -24,27 +24,38 @@ writer = start([sys.executable, "-c", f"""
 import os, signal, time, wharf
 db = wharf.open("a/db")
 table = db.table("t")
+os.kill(os.getpid(), signal.SIGSTOP)
 db.update(lambda txn: txn.put(table, b"k", b"second"))
 time.sleep({CONTROL})
 os.kill({a.relay.pid}, signal.SIGSTOP)
 open("stop-at-sync", "w").close()
 db.checkpoint()"""], "writer.said", env={**os.environ, "LD_PRELOAD": "./stop.so"})
-if not os.WIFSTOPPED(os.waitpid(writer.pid, os.WUNTRACED)[1]):
-    cannot("the checkpoint did not stop")
+has_stopped = lambda: os.WIFSTOPPED(os.waitpid(writer.pid, os.WUNTRACED)[1])
+if not has_stopped():
+    cannot("the writer did not start")
 os.setgroups([])
 os.setresgid(65534, 65534, 0)
 os.setresuid(65534, 65534, 0)
 try:
     db = wharf.open("a/db", read_only=True, local_reads=True)
     table = db.table("t")
-    snapshot = db.snapshot("local")
+    with db.snapshot("local") as first:
+        seen = first.point()
+finally:
+    os.seteuid(0)
+writer.send_signal(signal.SIGCONT)
+if not has_stopped():
+    cannot("the checkpoint did not stop")
+os.seteuid(65534)
+try:
+    snapshot = db.snapshot(at_least=seen)
 finally:
     os.seteuid(0)
 writer.send_signal(signal.SIGCONT)
 if writer.wait() != 0:
     cannot("the checkpoint failed")
 try:
-    db.snapshot("local")
+    db.snapshot(at_least=seen)
     right(f"it read {snapshot.get(table, b'k')}")
 except wharf.SnapshotExpiredError as error:
     wrong(str(error))
