@@ -126,6 +126,11 @@ class Bodies(DatabaseTest):
             asyncio.run(serve(Store(collects)))
         self.assertEqual(self.rows(), {b"key": b"value"})
 
+        store = Store(True)
+        waiting = handle(store)
+        self.addCleanup(waiting.close)
+        db.update(eval("lambda txn: global_store.write(txn)", {"global_store": store}))
+
     def test_other_results_are_returned(self):
         for result in [1], iter([1]), range(1), int, self.db:
             self.assertIs(self.db.update(lambda txn: result), result)

@@ -2,7 +2,7 @@
 
 import gc
 import inspect
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from types import AsyncGeneratorType, CoroutineType, FunctionType, GeneratorType, ModuleType
 
 _STEPS_MAX = 3  # from a coroutine to the transaction, as through `self` and its dictionary
@@ -39,10 +39,18 @@ def _held_by(holder: object) -> Sequence[object]:
     return held if len(held) <= _REFERENTS_MAX else ()
 
 
-def _leads_to(holder: object, txn: object, steps: int) -> bool:
+def _held_or_named_by(holder: object) -> Sequence[object]:
+    if type(holder) is not FunctionType:
+        return _held_by(holder)
+    return [*_held_by(holder), *map(holder.__globals__.get, holder.__code__.co_names)]
+
+
+def _leads_to(
+    holder: object, txn: object, steps: int, follow: Callable[[object], Sequence[object]] = _held_by
+) -> bool:
     reached = {id(holder): holder}
     for _ in range(steps):
-        reached = {id(held): held for each in reached.values() for held in _held_by(each)}
+        reached = {id(held): held for each in reached.values() for held in follow(each)}
         if id(txn) in reached:
             return True
     return False
@@ -51,10 +59,16 @@ def _leads_to(holder: object, txn: object, steps: int) -> bool:
 def refuse(txn: object, body: object, marker: object) -> None:
     """Raise TypeError if there is any. `marker` is a container that was made just before the body ran."""
     objects, has_older = _made_since(marker)
-    # A body may keep its transaction in `self`, which the caller's own coroutine holds too.
-    steps = 1 if has_older and _leads_to(body, txn, _STEPS_FROM_BODY_MAX) else _STEPS_MAX
     for work in objects:
-        if _is_unfinished(work) and _leads_to(work, txn, steps):
+        if not _is_unfinished(work) or not _leads_to(work, txn, _STEPS_MAX):
+            continue
+        # A body may keep its transaction in `self` or a global, which its caller's coroutine holds too.
+        is_callers = (
+            has_older
+            and not _leads_to(work, txn, 1)
+            and _leads_to(body, txn, _STEPS_FROM_BODY_MAX, _held_or_named_by)
+        )
+        if not is_callers:
             raise TypeError(
                 f"the body gave its transaction to {work!r}, which has not finished, so nothing was "
                 "committed; pass a plain function that has done its work when it returns"
