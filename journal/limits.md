@@ -127,13 +127,14 @@ A model that wrote none of the code and none of the proofs made this check. It i
 | A setting of the clock that nothing recorded | A `timerfd` that is cancelled when the clock is set | It holds while no process runs. Beside a running archiver the timer would close the gap between two rounds |
 | What random bits leave of a rollback | Sign the tickets, or keep one digest of them all | It holds. The restored machine has the same key, and a ticket cannot carry a proof about later commits |
 
-None of these three cures is built, so what they would cure is a bug.
+The first two of these cures are not built, so what they would cure is a bug.
 
 - **Rot in the last flush.** The disk's model says that a torn sector is old or new. So give each sector of the log a checksum of its own, which an old sector passes too. A sector of the tail that fails it in both copies was damaged, and the open is refused.
   That needs a new format of the log and no second sync. It covers the row's script, which changes two bytes. Its price is that a disk which garbles sectors in a power cut, as the simulator's can, would need a salvage where it opens today.
 - **A copy that truncates first.** Each handle maps the file's first page privately, and changes one byte. A truncation discards that page, so one load beside each of today's looks shows that the file was written anew.
   In a trial on ext4 and tmpfs it noticed `cp`, `cat >`, `dd` and Python's `copyfile`, which the row's script uses, and missed only `dd conv=notrunc`. A handle that opens after the copy has no such sign, so it must ask an older one.
 - **Four voters, or six.** Of four, commits need three, and an election needs only two sure reports, so the two quorums can share just one host. With three reports they share two, and one dead voter still stops nothing.
+  This one has since been built, and `Record.OfFourVotersAnElectionNeedsThreeSureReports` tests it. The model has three nodes, for which the rule is the same as before.
 
 ## What is not here
 

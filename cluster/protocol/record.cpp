@@ -32,7 +32,8 @@ bool most_lack_logs(const Record& record) {
 }
 
 // The reports of all the voters include a whole quorum, of which somebody has not forgotten. Failing that, the sure
-// ones count if the other voters are no quorum. So of two voters one is enough, and of four, two.
+// ones count if they are a quorum. Two of four would share only one host with a commit's quorum, and that one might have been
+// restored with its memory. Of two voters one is enough, since both have every commit.
 // The last primary is enough if it is sure, since it synced each commit before that was confirmed.
 Names counted_reports(const Record& record) {
   Names all;
@@ -45,7 +46,7 @@ Names counted_reports(const Record& record) {
   }
   const size_t majority = majority_of(record.voters.size());
   if (all == record.voters && empty < majority) return all;
-  if (record.voters.size() - sure.size() < majority) return sure;
+  if (sure.size() >= (record.voters.size() == 2 ? 1 : majority)) return sure;
   if (const auto last = record.reports.find(record.opener); last != record.reports.end() && last->second.sure)
     return sure;
   return {};

@@ -640,6 +640,17 @@ TEST(Record, TheOperatorsMistakesAreRefused) {
   EXPECT_TRUE(record == before);
 }
 
+// A commit had a, b and c. Then b was restored with its memory, so that it is sure and lacks the commit, and a died.
+TEST(Record, OfFourVotersAnElectionNeedsThreeSureReports) {
+  Record record = Record::found("a", "here", {2, 10, 7});
+  for (const char* name : {"b", "c", "d"}) record.add(name, name);
+  record.voters = {"a", "b", "c", "d"};
+  record.reports["b"] = record.reports["d"] = {.last = {2, 10, 7}, .sure = true};
+  EXPECT_EQ(record.winners(), Names());
+  record.reports["c"] = {.last = {2, 11, 8}, .sure = true};
+  EXPECT_EQ(record.winners(), Names{"c"});
+}
+
 TEST(Record, ALogThatEndsBeforeTheLastOpeningNeverWins) {
   Record record = Record::found("a", "here", {2, 10, 7});
   record.reports["a"] = {{2, 9, 6}};
