@@ -47,6 +47,15 @@ are about locks, the file's bytes, collations or counts of steps, but they have 
 - That a statement which failed as it ran would run again. One that fails as its step prepares it again cannot be prepared in a
   replay at all, and the random test met a needless refusal. A failed prepare also tells the program about the schema, so after one, a
   replay needs the same schema.
+- That a rollback ends the view. A virtual table's open blob counts as a query, so the view outlived `INSERT OR ROLLBACK`, and
+  the next statement read an old snapshot. Random seed 639 found it.
+- That SQLite copes with others' schema changes. They failed FTS5's constructor in 15 of 100 crowds. The shim now
+  prepares again, and none of 100 failed. Changing the schema from an authorizer did not reproduce it, so only the crowd tests this.
+
+Of about 260 further random seeds, three more differ (131, 251 and 517). In the first, the same rows come in another order under
+another plan. The others are refused at commit after an `ANALYZE` in the transaction. The likely cause of all three is that a
+replay reads the schema and its statistics again, but that has not been shown. The rule for FTS5's cache has a test, but
+removing the rule does not fail it, probably since FTS5's other reads conflict first.
 
 ## What is still needed, in the order to build it
 

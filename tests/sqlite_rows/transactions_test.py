@@ -125,6 +125,13 @@ class SideBySide(Accounts):
         self.rival.execute("CREATE TABLE migrated(a)")
         self.fails(REFUSED, self.db, "COMMIT")
 
+    def test_no_old_view_is_left_by_a_rollback_beside_a_virtual_table(self) -> None:
+        self.db.executescript("""CREATE VIRTUAL TABLE box USING rtree(id, lo, hi);
+                                 BEGIN; INSERT INTO box VALUES(1, 0, 1)""")
+        self.fails("SQLITE_CONSTRAINT_PRIMARYKEY", self.db, "INSERT OR ROLLBACK INTO account VALUES(1, 0)")
+        self.add(self.rival, 1, 10)
+        self.assertEqual(one(self.db, "SELECT balance FROM account"), 110)
+
     def test_fts5_loses_no_segment_to_its_cache(self) -> None:
         self.db.executescript("""CREATE VIRTUAL TABLE f USING fts5(x);
                                  INSERT INTO f(rowid, x) VALUES(1, 'all');

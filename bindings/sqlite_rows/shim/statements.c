@@ -50,6 +50,14 @@ static int fail(Vdbe* statement, int code, const char* message) {
   return sqlite3VdbeTransferError(statement) & statement->db->errMask;
 }
 
+// A rollback keeps the view for a virtual table's own queries, which end just after it. The next statement must not get that.
+static void end_unused_views(sqlite3* db) {
+  for (int index = 0; index < db->nDb && db->autoCommit && db->nVdbeRead == 0; ++index) {
+    Btree* const btree = db->aDb[index].pBt;
+    if (file_of(btree) != NULL && btree->inTrans == TRANS_READ) sqlite3BtreeRollback(btree, SQLITE_OK, 0);
+  }
+}
+
 static void roll_back(sqlite3* db, Vdbe* statement) {
   statement->rc = SQLITE_ABORT;  // so that halting it commits nothing
   NATIVE(sqlite3_reset)((sqlite3_stmt*)statement);
@@ -58,10 +66,7 @@ static void roll_back(sqlite3* db, Vdbe* statement) {
   --db->nVdbeRead;
   sqlite3CloseSavepoints(db);
   db->autoCommit = 1;
-  // A virtual table's own queries have ended only now.
-  for (int index = 0; index < db->nDb && db->nVdbeRead == 0; ++index) {
-    if (db->aDb[index].pBt != NULL) sqlite3BtreeRollback(db->aDb[index].pBt, SQLITE_OK, 0);
-  }
+  end_unused_views(db);
 }
 
 // A program that runs only the refused statement again must not commit the rest of its transaction without the start.
@@ -131,6 +136,7 @@ static int step_with_replays(RowsSession* session, Vdbe* statement, bool is_firs
 // Whatever is in the log once a transaction has ended has been committed or given up.
 static void note_any_ending(RowsSession* session, const Vdbe* statement) {
   if (session->db->autoCommit && statement->eVdbeState != VDBE_RUN_STATE) log_stop(session->log);
+  end_unused_views(session->db);
 }
 
 static void note_beginning(RowsSession* session) {
@@ -201,10 +207,23 @@ static RowsLog* programs_log(sqlite3* db) {
   return db->pRows != NULL && is_programs_call(db->pRows, 0) ? db->pRows->log : NULL;
 }
 
+// Connecting a virtual table runs queries, and those fail if the schema has just changed, since it cannot be read again then.
+// SQLite would give up with "vtable constructor failed".
+static bool met_new_schema(const Parse* parse) {
+  const sqlite3* const db = parse->db;
+  return !parse->nested && !db->init.busy && db->nSchemaLock == 0 && DbHasProperty(db, 0, DB_ResetWanted);
+}
+
 int sqlite3RunParser(Parse* parse, const char* sql) {
   const int errors = NATIVE(sqlite3RunParser)(parse, sql);
   RowsSession* const session = parse->db->pRows;
-  if (errors != 0 && session != NULL && session->depth == 0) session->has_failed_to_prepare = true;
+  if (errors == 0 || session == NULL) return errors;
+  if (met_new_schema(parse)) {
+    sqlite3ResetOneSchema(parse->db, -1);
+    parse->rc = SQLITE_ERROR_RETRY;
+  } else if (session->depth == 0 && parse->pOuterParse == NULL) {
+    session->has_failed_to_prepare = true;
+  }
   return errors;
 }
 
