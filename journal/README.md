@@ -31,6 +31,8 @@ then, so go by [the manual](../README.md#documents) for how Wharf works today. [
 | [shapes-of-work](shapes-of-work.md) | Fourteen everyday jobs against LMDB: grafts, replaced ranges, and what stays slow |
 | [outcomes](outcomes.md) | Commits that nobody saw finish |
 | [one-history](one-history.md) | Naming commits, so that a restored copy confirms none that it lacks |
+| [watches-and-other-histories](watches-and-other-histories.md) | Watches from another history's position |
+| [rollbacks](rollbacks.md) | The signs of a machine that was rolled back with its memory, and what random bits would add |
 | [feed](feed.md) | How the feed of changes is stored |
 
 ## Ordering commits
@@ -38,6 +40,7 @@ then, so go by [the manual](../README.md#documents) for how Wharf works today. [
 | entry | about |
 |---|---|
 | [commit-path](commit-path.md) | What limited the first engine's rate |
+| [modes-and-settling](modes-and-settling.md) | One mode for a host, and one function that acknowledges a commit |
 | [turn](turn.md) | The cost of a transaction until it has its place in the order |
 | [takeover-timing](takeover-timing.md) | How long to wait for a process that may have stopped |
 | [batched-commits](batched-commits.md) | Whether one process should apply the others' writes |
@@ -45,6 +48,7 @@ then, so go by [the manual](../README.md#documents) for how Wharf works today. [
 | [turn-budget](turn-budget.md) | What is left in a turn, and what the feed adds to it |
 | [cpu-budget](cpu-budget.md) | Where the processor time of a commit and of a get goes |
 | [crowds](crowds.md) | File locks with hundreds of processes |
+| [crowds-that-wait](crowds-that-wait.md) | One way for a crowd to wait, and a turnstile for opens |
 | [footprint](footprint.md) | A handle's memory in a crowd, its address space, and reading a container's image |
 
 ## The log and its flushes
@@ -111,6 +115,7 @@ then, so go by [the manual](../README.md#documents) for how Wharf works today. [
 | entry | about |
 |---|---|
 | [open-and-close](open-and-close.md) | Opening and closing without excluding anyone |
+| [fresh-copies](fresh-copies.md) | Telling a fresh copy from Wharf's own file |
 | [header-marks](header-marks.md) | Marking a file as closed or in use |
 | [scale-targets](scale-targets.md) | Each target for scale with its latest figure, and an hour with 1,000 processes |
 | [short-and-small](short-and-small.md) | The cost of short-lived programs and small databases |
@@ -129,6 +134,7 @@ then, so go by [the manual](../README.md#documents) for how Wharf works today. [
 | [backup](backup.md) | What pages' stamps can tell a backup or a watcher |
 | [increments](increments.md) | Incremental backups that read only what changed |
 | [archive](archive.md) | Restoring any moment |
+| [archive-uptimes](archive-uptimes.md) | Uptimes in place of dates, for the archive and the feed |
 | [archive-independent-check](archive-independent-check.md) | Restores against a record, under faults |
 | [verify-and-dumps](verify-and-dumps.md) | What `verify` and `load` accept |
 | [load-inputs](load-inputs.md) | The formats that `wharf load` reads |
@@ -142,6 +148,8 @@ then, so go by [the manual](../README.md#documents) for how Wharf works today. [
 | entry | about |
 |---|---|
 | [standbys-protocol](standbys-protocol.md) | The protocol as a state machine |
+| [standbys-one-rule](standbys-one-rule.md) | One rule, one record and one state machine for lagging standbys |
+| [quorum-stops](quorum-stops.md) | Keeping a sound majority committing, and the fork after etcd is lost |
 | [standby-engine](standby-engine.md) | What the engine does for it |
 | [standbys-relay](standbys-relay.md) | The relay as a program that people run |
 | [standbys-copies](standbys-copies.md) | Copying a database to a standby |
@@ -163,6 +171,8 @@ then, so go by [the manual](../README.md#documents) for how Wharf works today. [
 | [records](records.md) | Typed columns and indexes |
 | [sqlite-vfs](sqlite-vfs.md) | Running SQLite's programs |
 | [sqlite-turn](sqlite-turn.md) | What one turn of SQLite's writer costs |
+| [sqlite-true-answers](sqlite-true-answers.md) | Encrypted pages, error codes, rollback locks and checkpoints in the VFS |
+| [sql-on-rows](sql-on-rows.md) | SQLite's engine on Wharf's rows, and what it still needs |
 | [lmdb-behaviour](lmdb-behaviour.md) | Matching what LMDB does but does not promise |
 | [lmdb-pointers](lmdb-pointers.md) | Keeping LMDB's pointers valid |
 | [lmdb-write-transactions](lmdb-write-transactions.md) | When LMDB's write transactions share flushes |
@@ -200,6 +210,7 @@ then, so go by [the manual](../README.md#documents) for how Wharf works today. [
 | [changed-tests-of-0.7.1](changed-tests-of-0.7.1.md) | A verdict on each test that 0.7.1 changed |
 | [changed-tests-of-0.7.2](changed-tests-of-0.7.2.md) | A verdict on each test that 0.7.2 changed |
 | [changed-tests-of-0.7.3](changed-tests-of-0.7.3.md) | A verdict on each test that 0.7.3 changed |
+| [changed-tests-of-0.8.0](changed-tests-of-0.8.0.md) | A verdict on each test that 0.8.0 changed |
 | [review-of-0.6](review-of-0.6.md) | A reading of 0.6's files, log and cluster, and a verdict on each changed test |
 | [system-calls](system-calls.md) | Each system call against its manual page |
 | [library-calls](library-calls.md) | Sockets, mappings and libraries against their manuals |
@@ -211,6 +222,8 @@ then, so go by [the manual](../README.md#documents) for how Wharf works today. [
 | [search-of-0.7.3](search-of-0.7.3.md) | The search of 0.7.3 |
 | [final-check-of-one-host](final-check-of-one-host.md) | A record of clients on one host, checked against each promise |
 | [final-check-of-clusters](final-check-of-clusters.md) | The same on three hosts, with an archive |
+| [check-of-0.8-clusters](check-of-0.8-clusters.md) | A model's attempt to break the clusters of 0.8 |
+| [check-of-0.8-one-host](check-of-0.8-one-host.md) | A model's attempt to break the cures of 0.8 on one host |
 | [scripts-after-format-3](scripts-after-format-3.md) | Old bugs' scripts, run on format 3 |
 | [independent-check-of-0.4](independent-check-of-0.4.md) | Release 0.4 against its promises, on one host |
 | [independent-check-of-0.5](independent-check-of-0.5.md) | Release 0.5 against its promises, on one host |
