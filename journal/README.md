@@ -11,6 +11,7 @@ then, so go by [the manual](../README.md#documents) for how Wharf works today. [
 |---|---|
 | [library-not-cluster](library-not-cluster.md) | Why Wharf is a library on one host |
 | [limits](limits.md) | What no design can promise, with the proofs |
+| [names](names.md) | The words that 0.8 replaced, which older entries still use |
 | [prior-art](prior-art.md) | What was taken from other engines, and what was not |
 | [plain-protocol](plain-protocol.md) | Laying the code out so that the protocol can be read |
 | [format-2](format-2.md) | The design of format 2, before it was built |

@@ -1,6 +1,6 @@
 # Trays for sparse changes
 
-[main-file.md](../docs/internals/main-file.md#trays) describes the result.
+[main-file.md](../docs/internals/main-file.md#delta-buffers) describes the result.
 
 ## The problem
 

@@ -3,7 +3,7 @@ include(GoogleTest)
 
 # Each folder is one test program, linked with the instrumented engine and with support/.
 file(GLOB support_sources CONFIGURE_DEPENDS support/*.cpp)
-foreach(suite platform store pager tree api processes operations diag)
+foreach(suite platform store handle tree api processes operations diag)
   file(GLOB sources CONFIGURE_DEPENDS ${suite}/*.cpp)
   if(sources)
     add_executable(${suite}-tests ${sources} ${support_sources})

@@ -12,7 +12,7 @@
 
 namespace wharf::sqlite {
 
-// The start of `struct Pager` in SQLite's pager.c, which is the same in 3.40 and 3.53.
+// The start of `struct Handle` in SQLite's pager.c, which is the same in 3.40 and 3.53.
 struct PagerFlags {
   const sqlite3_vfs* vfs;
   uint8_t is_exclusive, journal_mode, uses_journal, syncs[5];

@@ -51,7 +51,7 @@ function(add_shimmed_sqlite name)
   endforeach()
   target_compile_options(${name}_native PRIVATE -w -fno-semantic-interposition)
   if(WHARF_SANITIZE)
-    target_compile_options(${name}_native PRIVATE -fno-sanitize=undefined) # its pager reads a pointer that is not aligned
+    target_compile_options(${name}_native PRIVATE -fno-sanitize=undefined) # its handle reads a pointer that is not aligned
   endif()
   set_target_properties(${name}_native PROPERTIES EXPORT_COMPILE_COMMANDS OFF) # so it is not linted
   target_include_directories(${name}_shim PRIVATE ..)

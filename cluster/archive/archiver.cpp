@@ -35,13 +35,13 @@ Database open_existing(const std::filesystem::path& path) {
 Archiver::Archiver(ArchiverOptions options)
     : options_(std::move(options)),
       database_(open_existing(options_.database)),
-      pager_(Database::State::engine_behind(database_).pager()),
-      store_(open_store({options_.store.place, options_.store.endpoint, &pager_.files().main(),
+      handle_(Database::State::engine_behind(database_).handle()),
+      store_(open_store({options_.store.place, options_.store.endpoint, &handle_.files().main(),
                          options_.store.interrupted})),
-      streamer_(pager_, *store_, std::chrono::nanoseconds(options_.interval).count(), options_.find_yield),
-      status_file_(pager_.files().main()),
+      streamer_(handle_, *store_, std::chrono::nanoseconds(options_.interval).count(), options_.find_yield),
+      status_file_(handle_.files().main()),
       status_{.place = store_->full_name()} {
-  for (const Status& earlier : read_statuses(pager_.files().main().path())) {
+  for (const Status& earlier : read_statuses(handle_.files().main().path())) {
     if (earlier.place == status_.place) status_ = earlier;
   }
 }
@@ -49,39 +49,39 @@ Archiver::Archiver(ArchiverOptions options)
 // A place that cannot be reached passes, so that the database keeps its log for it.
 void Archiver::check_place() {
   unrecorded(
-      "the first round meets it again", [&] { admit(*store_, pager_); }, Errc::io);
+      "the first round meets it again", [&] { admit(*store_, handle_); }, Errc::io);
 }
 
 void Archiver::run() {
-  options_.log(concat("archiving ", pager_.path(), " to ", store_->place()));
+  options_.log(concat("archiving ", handle_.path(), " to ", store_->place()));
   attempt(reporting, [&] {
     status_file_.write(status_);
     // Releases before 0.7 left a bucket's server out of its status.
-    if (status_.place != store_->place()) remove_statuses(pager_.files().main().path(), store_->place());
+    if (status_.place != store_->place()) remove_statuses(handle_.files().main().path(), store_->place());
   });
-  std::jthread tender(std::bind_front(&Archiver::tend, this));
+  std::jthread maintenance(std::bind_front(&Archiver::tend, this));
   for (Clock::time_point due; !options_.store.interrupted();
        std::this_thread::sleep_until(std::min(due, Clock::now() + nap))) {
     const Clock::time_point began = Clock::now();
     if (!is_round_wanted_.exchange(false) && began < due) continue;
-    if (!pager_.files().main().has_its_name())
-      fail(Errc::io, pager_.path(), "was moved or deleted, so its archiver stops");
+    if (!handle_.files().main().has_its_name())
+      fail(Errc::io, handle_.path(), "was moved or deleted, so its archiver stops");
     attempt(streaming, [&] { stream(false); });
     report();
     due = began + options_.interval / (streamer_.is_leaving_it_to_another() ? 4 : 1);
   }
-  tender = {};
+  maintenance = {};
   const bool has_all = attempt(streaming, [&] { stream(true); });
   report();
-  if (!has_all && !node_settings(pager_.log().region()).is_member())
+  if (!has_all && !node_settings(handle_.log().region()).is_member())
     fail(Errc::io, store_->place(), "lacks the last commits; start the archiver again");
 }
 
 Moment Archiver::take_base_now() {
-  admit(*store_, pager_);
+  admit(*store_, handle_);
   attempt(reporting, [&] { status_file_.write(status_); });
   // One base is no reason to change how much an archiver has asked to be kept.
-  if (const uint64_t kib = node_settings(pager_.log().region()).keep_kib; kib != 0)
+  if (const uint64_t kib = node_settings(handle_.log().region()).keep_kib; kib != 0)
     options_.log_keep_bytes = kib << 10;
   stream(true);
   surveyed_moves_ = moves_;
@@ -95,9 +95,9 @@ Moment Archiver::take_base_now() {
 // Only an archiver's start may lower the size, so of several archivers the one that asks for most has its way.
 void Archiver::keep_log() {
   const uint64_t bytes =
-      std::max<uint64_t>(options_.log_keep_bytes.value_or(replica::usual_log_keep_bytes(pager_)), 1);
-  if (!has_set_kept_log_ || node_settings(pager_.log().region()).keep_kib < NodeSettings::kib_for(bytes))
-    replica::keep_log_of_lone(pager_, bytes);
+      std::max<uint64_t>(options_.log_keep_bytes.value_or(replica::usual_log_keep_bytes(handle_)), 1);
+  if (!has_set_kept_log_ || node_settings(handle_.log().region()).keep_kib < NodeSettings::kib_for(bytes))
+    replica::keep_log_of_lone(handle_, bytes);
   has_set_kept_log_ = true;
 }
 
@@ -175,7 +175,7 @@ void Archiver::survey() {
   const uint64_t moves = moves_;
   lock.unlock();
   std::optional<Catalog> catalog(*store_);
-  const uint64_t filled = fill_gaps(*catalog, pager_, head);
+  const uint64_t filled = fill_gaps(*catalog, handle_, head);
   if (filled != 0) {
     options_.log("filled a gap from the database's kept log");
     catalog.emplace(*store_);
@@ -218,18 +218,18 @@ void Archiver::ask_for_round(const std::stop_token& stop) {
 }
 
 Moment Archiver::take_base(const std::function<bool()>& interrupted, const std::function<void()>& run_round) {
-  ClockReading reach = await_all_commits(pager_);
+  ClockReading reach = await_all_commits(handle_);
   std::unique_lock lock(mutex_);
   const uint64_t serial = head_.serial, moves = moves_, log_bytes = footing_.log_bytes;
   const Head head = head_;
   lock.unlock();
-  replica::Tap::Copy copy = replica::Tap(pager_).begin_copy();
+  replica::Tap::Copy copy = replica::Tap(handle_).begin_copy();
   // A base answers for no time for which the log would not.
   if (copy.last.is_same_commit(head.last) && copy.last.time < head.last.time)
     copy.last.set_clock(head.last.clock());
-  if (follows_another_clock(pager_))
+  if (follows_another_clock(handle_))
     reach = head.reach.time <= reach.time ? head.reach.clock() : ClockReading();
-  ops::Meter meter(pager_.path(), options_.base_pace, interrupted);
+  ops::Meter meter(handle_.path(), options_.base_pace, interrupted);
   // A base that is ahead of the log seems to follow a gap. It is stored all the same if the log cannot be.
   const auto let_log_catch_up = [&] {
     const auto is_behind = [&] {
@@ -270,7 +270,7 @@ bool Archiver::attempt(Job job, const std::function<void()>& work) {
   if (failure.empty() != before.empty())
     options_.log(before.empty() ? failure : "this has passed: " + before);
   if (failure.empty()) return true;
-  pager_.errors().record("archive.work", failure);
+  handle_.errors().record("archive.work", failure);
   status_.last_error = failure;
   status_.figures.error_time = record_time_now();
   ++status_.figures.errors;

@@ -61,7 +61,7 @@ class Archiver {
 
   ArchiverOptions options_;
   Database database_;
-  Pager& pager_;
+  Handle& handle_;
   std::unique_ptr<Store> store_;
   LogStreamer streamer_;
   StatusFile status_file_;

@@ -16,14 +16,14 @@ std::optional<Moment> restorable_moment(Catalog& catalog, CommitId end) {
 
 }  // namespace
 
-uint64_t fill_gaps(Catalog& catalog, Pager& pager, const Head& head) {
-  replica::Tap tap(pager);
+uint64_t fill_gaps(Catalog& catalog, Handle& handle, const Head& head) {
+  replica::Tap tap(handle);
   tap.refresh();
   const auto is_in_log = [&](CommitId commit) {
     return commit.number < head.last.number &&
            tap.holds({commit.number, commit.digest}) == replica::Holds::yes;
   };
-  const Region& region = pager.log().region();
+  const Region& region = handle.log().region();
   LogWriter writer(region.page_bytes());
   uint64_t bytes = 0;
   for (const End& end : catalog.ends()) {

@@ -7,6 +7,6 @@
 namespace wharf::archive {
 
 // Only gaps before the head's commit, which was archived before the catalog was listed. Returns the bytes that it wrote.
-uint64_t fill_gaps(Catalog& catalog, Pager& pager, const Head& head);
+uint64_t fill_gaps(Catalog& catalog, Handle& handle, const Head& head);
 
 }  // namespace wharf::archive

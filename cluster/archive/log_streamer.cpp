@@ -1,7 +1,7 @@
 #include "archive/log_streamer.h"
 
-#include "ops/backup_format.h"
-#include "pager/standby.h"
+#include "handle/standby.h"
+#include "ops/backup/backup_format.h"
 
 namespace wharf::archive {
 namespace {
@@ -28,47 +28,47 @@ uint64_t keep_reach(Catalog& catalog, const Head& head, uint64_t odometer) {
   return 0;
 }
 
-void put_name(Store& store, const DatabaseName& name, const Pager& pager) {
-  const std::optional<ops::Restoration> restoration = ops::read_restoration(pager.files().main(), name.id);
+void put_name(Store& store, const DatabaseName& name, const Handle& handle) {
+  const std::optional<ops::Restoration> restoration = ops::read_restoration(handle.files().main(), name.id);
   put_object(store, spelled(name), restoration ? bytes_of(*restoration) : ByteSpan());
 }
 
 }  // namespace
 
 // Of two databases that come to an empty place at once, at least one sees the other at its second look.
-DatabaseName admit(Store& store, const Pager& pager) {
-  const uint64_t id = pager.log().region().header().database_id;
+DatabaseName admit(Store& store, const Handle& handle) {
+  const uint64_t id = handle.log().region().header().database_id;
   std::vector<DatabaseName> others = names_in<DatabaseName>(store);
   const auto find = [&](uint64_t wanted) { return std::ranges::find(others, wanted, &DatabaseName::id); };
   if (const auto own = find(id); own != others.end()) return *own;
-  if (const auto origin = ops::read_origin(pager.files().main(), id);
+  if (const auto origin = ops::read_origin(handle.files().main(), id);
       origin && find(origin->database_id) != others.end()) {
     const DatabaseName name{id, origin->database_id};
-    put_name(store, name, pager);
+    put_name(store, name, handle);
     return name;
   }
   if (others.empty()) {
-    put_name(store, {id}, pager);
+    put_name(store, {id}, handle);
     others = names_in<DatabaseName>(store);
     std::erase_if(others, [&](const DatabaseName& other) { return other.id == id || other.origin != 0; });
     if (others.empty()) return {id};
     store.remove({spelled(DatabaseName{id})});
   }
-  fail(Errc::invalid_argument, store.place(), "is the archive of another database than ", pager.path(),
+  fail(Errc::invalid_argument, store.place(), "is the archive of another database than ", handle.path(),
        ", and was left untouched; give this one a place of its own");
 }
 
-ClockReading await_all_commits(const Pager& pager) {
-  const ClockReading now = read_clock(pager.log().region());
-  if (caught([&] { await_latest(pager, Deadline(platform::second)); }, Errc::busy)) {
-    fail(Errc::busy, pager.path(),
+ClockReading await_all_commits(const Handle& handle) {
+  const ClockReading now = read_clock(handle.log().region());
+  if (caught([&] { await_latest(handle, Deadline(platform::second)); }, Errc::busy)) {
+    fail(Errc::busy, handle.path(),
          "may lack its cluster's latest commits; see that its relay runs and reaches the others");
   }
   return now;
 }
 
-bool follows_another_clock(const Pager& pager) {
-  return role_of(pager.log()).role == Role::standby;
+bool follows_another_clock(const Handle& handle) {
+  return role_of(handle.log()).role == Role::standby;
 }
 
 // The head is read first, so that a standby has caught up with it before it asks whether it has that commit.
@@ -81,9 +81,9 @@ void LogStreamer::run_round(RecordTime base_time, bool insists) {
     admitted_.reset();
     noted_.clear();
     clock_notes_.forget();
-    admitted_ = admit(store_, pager_);
+    admitted_ = admit(store_, handle_);
     note(spelled(version_guard));
-    if (!has_name()) put_name(store_, *admitted_, pager_);
+    if (!has_name()) put_name(store_, *admitted_, handle_);
     if (has_end_) doubt_base();
   }
   if (const auto yield = find_yield_ ? find_yield_() : std::nullopt) note(spelled(*yield));
@@ -94,7 +94,7 @@ void LogStreamer::run_round(RecordTime base_time, bool insists) {
   round_began_ = platform::now();
   const std::optional<Error> is_cut_off = caught(
       [&] {
-        const ClockReading now = await_all_commits(pager_);
+        const ClockReading now = await_all_commits(handle_);
         reach = {now.time, 0, now.uptime};
       },
       Errc::busy);
@@ -106,7 +106,7 @@ void LogStreamer::run_round(RecordTime base_time, bool insists) {
   }
   if (head_.last.number >= awaited_.number || tap_.confirmed().commit < awaited_.number)
     awaited_ = {tap_.confirmed().commit, record_time_now()};
-  const bool is_standby = follows_another_clock(pager_),
+  const bool is_standby = follows_another_clock(handle_),
              has_all = head_.last.number >= tap_.confirmed().commit;
   // While nothing is committed, a standby may know too little of the primary's clock to keep the reach up.
   if (!is_standby && has_all && reach.time > head_.reach.time + Head::idle_gap_max) leaves_until_ = 0;
@@ -118,13 +118,13 @@ void LogStreamer::run_round(RecordTime base_time, bool insists) {
     return;
   }
 
-  if (head_.last.position != 0 && !node_settings(pager_.log().region()).is_member())
+  if (head_.last.position != 0 && !node_settings(handle_.log().region()).is_member())
     reach.position = number_of(tap_.confirmed().position) + 1;
   write_commits(reach);
   if (head_.last.number < tap_.confirmed().commit)
-    fail(Errc::busy, pager_.path(), "has given up a part of its log that was yet to be archived");
-  if (const uint64_t epoch = tap_.cluster_epoch_of(head_.last);
-      epoch != 0 && !node_settings(pager_.log().region()).has(NodeSettings::by_quorum))
+    fail(Errc::busy, handle_.path(), "has given up a part of its log that was yet to be archived");
+  if (const uint64_t epoch = tap_.term_of(head_.last);
+      epoch != 0 && !node_settings(handle_.log().region()).has(NodeSettings::by_quorum))
     note(spelled(ReignName{epoch, head_.last.tag}));
   head_.reach = by_writers_clock(reach, head_.last);
   clock_notes_.follow(head_.reach.clock(), head_.last.number, head_.last.position != 0);
@@ -192,7 +192,7 @@ void LogStreamer::go_on_from(const Head& stored) {
 
 // A standby's own clock may be ahead. It knows only that the primary's has run on since the last commit arrived.
 Reach LogStreamer::by_writers_clock(Reach reach, const Moment& last) {
-  if (!follows_another_clock(pager_)) return reach;
+  if (!follows_another_clock(handle_)) return reach;
   if (writers_clock_.commit != id_of(last)) writers_clock_ = {id_of(last), last.clock(), platform::now()};
   const int64_t passed = (round_began_ - writers_clock_.seen) / platform::millisecond;
   const ClockReading& then = writers_clock_.reading;
@@ -276,13 +276,13 @@ void LogStreamer::write_commits(Reach reach) {
     if (was_set_aside(writer_.last(), UINT64_MAX)) its_reach = {0, its_reach.position};
     clock_notes_.follow(its_reach.clock(), writer_.last().number, writer_.last().position != 0);
     news_.bytes += writer_.put(store_, ++head_.serial, advanced(head_.odometer).milliseconds, its_reach,
-                               pager_.log().region()->checkpoint.features.load());
+                               handle_.log().region()->checkpoint.features.load());
     head_.last = writer_.last();
     if (back_at) head_.last.set_clock(*back_at);
     head_.reach = {};
   }
   if (was_set_aside(head_.last, UINT64_MAX)) {
-    const ClockReading now = reach.time != 0 ? reach.clock() : read_clock(pager_.log().region());
+    const ClockReading now = reach.time != 0 ? reach.clock() : read_clock(handle_.log().region());
     const Reach back = by_writers_clock({now.time, 0, now.uptime}, head_.last);
     if (back.time > head_.last.time) head_.last.set_clock(back.clock());
   }

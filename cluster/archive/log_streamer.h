@@ -12,13 +12,13 @@
 namespace wharf::archive {
 
 // Errc::invalid_argument if the archive is another database's. One that was restored from that database is welcome.
-DatabaseName admit(Store& store, const Pager& pager);
+DatabaseName admit(Store& store, const Handle& handle);
 
 // A reading before which no commit was confirmed, on any host, that this one lacks. Errc::busy if its cluster does not answer.
-ClockReading await_all_commits(const Pager& pager);
+ClockReading await_all_commits(const Handle& handle);
 
 // Whether commits get their times from another host's clock.
-bool follows_another_clock(const Pager& pager);
+bool follows_another_clock(const Handle& handle);
 
 // Where this host last gave way to another primary.
 using FindYield = std::function<std::optional<YieldName>()>;
@@ -26,8 +26,8 @@ using FindYield = std::function<std::optional<YieldName>()>;
 // For one thread at a time. After an Error the next round tries again.
 class LogStreamer {
  public:
-  LogStreamer(Pager& pager, Store& store, platform::Nanos interval, FindYield find_yield = {})
-      : pager_(pager),
+  LogStreamer(Handle& handle, Store& store, platform::Nanos interval, FindYield find_yield = {})
+      : handle_(handle),
         store_(store),
         interval_(interval),
         find_yield_(std::move(find_yield)),
@@ -60,13 +60,13 @@ class LogStreamer {
   void write_commits(Reach reach);
   bool is_head_due() const;
 
-  Pager& pager_;
+  Handle& handle_;
   Store& store_;
   platform::Nanos interval_;
   FindYield find_yield_;
-  replica::Tap tap_{pager_};
+  replica::Tap tap_{handle_};
   ClockNotes clock_notes_{store_};
-  LogWriter writer_{pager_.log().region().page_bytes()};
+  LogWriter writer_{handle_.log().region().page_bytes()};
   std::optional<DatabaseName> admitted_;
   std::set<std::string> noted_;  // since then
   Head head_;

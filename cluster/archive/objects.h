@@ -5,7 +5,7 @@
 #include "archive/names.h"
 #include "archive/store.h"
 #include "base/page_image.h"
-#include "ops/restore_target.h"
+#include "ops/backup/restore_target.h"
 
 namespace wharf::archive {
 

@@ -3,7 +3,7 @@
 #include "archive/pipeline.h"
 #include "archive/sorted_changes.h"
 #include "log/delta.h"
-#include "ops/restore_target.h"
+#include "ops/backup/restore_target.h"
 #include "tree/page_use.h"
 #include "tree/space.h"
 

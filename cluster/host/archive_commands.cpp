@@ -128,7 +128,7 @@ void forget_archive(const Given& given) {
   }
   Database database = Database::open(given.database, {.create = false, .local_reads = true});
   remove_statuses(platform::resolve_path(given.database), std::nullopt);
-  replica::keep_log_of_lone(Database::State::engine_behind(database).pager(), 0);
+  replica::keep_log_of_lone(Database::State::engine_behind(database).handle(), 0);
   database.close();
 }
 

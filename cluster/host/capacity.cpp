@@ -25,10 +25,10 @@ void tend_capacity(const RealEngine& engine, Relay& relay) {
   const Record* record = relay.record();
   if (record == nullptr) return;
   if (!engine.has_database()) return relay.share(Capacity());
-  const Region& region = engine.pager().log().region();
+  const Region& region = engine.handle().log().region();
   region->node.quorum_pages_max.set(pages_of_majority(record->voters, relay));
   const PageId before = relay.capacity().pages;
-  relay.share(Capacity{pages_that_fit(region, engine.pager().files(), before == 0 ? UINT32_MAX : before)});
+  relay.share(Capacity{pages_that_fit(region, engine.handle().files(), before == 0 ? UINT32_MAX : before)});
 }
 
 }  // namespace wharf::cluster

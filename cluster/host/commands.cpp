@@ -16,9 +16,9 @@ constexpr Time status_wait_max = std::chrono::seconds(2);
 
 // None if the cluster's standbys may lag.
 std::optional<Enrolment> enrolment_of(const Target& target) {
-  std::optional<Enrolment> enrolment = Enrolment::read(Home(target.database));
+  std::optional<Enrolment> enrolment = Enrolment::read(StateDirectory(target.database));
   if (enrolment && !enrolment->database.empty()) return enrolment;
-  if (has_database_at(target.database) && glance_at_member(target.database).by_quorum)
+  if (has_database_at(target.database) && glance_at_peer(target.database).by_quorum)
     throw Refused("this host does not know where etcd is; start its relay with --etcd");
   return std::nullopt;
 }
@@ -33,41 +33,41 @@ Etcd etcd_of(const Target& target) {
 std::string carry_out(const Target& target, const std::string& request,
                       const std::function<std::string(LaggingHost&)>& work) {
   const std::string path = target.database;
-  Home home(target.database);
-  const DeskAnswer answer = ask_relay(home, request, target.timeout);
+  StateDirectory state_dir(target.database);
+  const AdminAnswer answer = ask_relay(state_dir, request, target.timeout);
   if (answer.text) return text_of_answer(*answer.text);
   if (answer.has_relay)
     fail(Errc::outcome_unknown, path,
          "its relay did not answer, so the command may or may not have taken effect; ",
          "stop the relay, and try again");
-  glance_at_member(target.database);
-  if (!home.try_lock()) fail(Errc::busy, path, "its relay is starting or stopping; try again");
-  RealEngine engine(home.database(), home.directory());
-  const HostRecord& record = home.record().get();
+  glance_at_peer(target.database);
+  if (!state_dir.try_lock()) fail(Errc::busy, path, "its relay is starting or stopping; try again");
+  RealEngine engine(state_dir.database(), state_dir.directory());
+  const HostRecord& record = state_dir.record().get();
   if (record.seeks_quorum && request != order::demote && !request.starts_with(order::remove))
     throw Refused(
         "this host's relay was given etcd, so it must not confirm commits alone; start that relay first");
   std::string warnings;
-  LaggingHost host(engine, home.record(), {record.name, record.address, {}, {}},
+  LaggingHost host(engine, state_dir.record(), {record.name, record.address, {}, {}},
                    [&](const std::string& line) { warnings += "\n" + printable(line); });
   const std::string text = work(host);
   return text + warnings;
 }
 
-HostList hosts_known_at(const Home& home, const Glance& glance) {
-  const std::optional<HostList> stored = decode_host_list(host_list_at(home.database()), glance.epoch);
+HostList hosts_known_at(const StateDirectory& state_dir, const Glance& glance) {
+  const std::optional<HostList> stored = decode_host_list(host_list_at(state_dir.database()), glance.term);
   try {
-    return known_hosts(stored, home.record().get(), glance.epoch);
+    return known_hosts(stored, state_dir.record().get(), glance.term);
   } catch (const Refused&) {
-    return known_hosts(stored, {}, glance.epoch);  // only the relay's user may read the record
+    return known_hosts(stored, {}, glance.term);  // only the relay's user may read the record
   }
 }
 
 // A record that is only reserved names nobody, and a name says nothing of the disk. So the files must fit too, as in an election.
-void check_is_last_member(const Record& record, const Name& name, const Glance& glance) {
-  if (!is_reserved(record) && (record.members.size() != 1 || !record.members.contains(name)))
+void check_is_last_peer(const Record& record, const Name& name, const Glance& glance) {
+  if (!is_reserved(record) && (record.peers.size() != 1 || !record.peers.contains(name)))
     throw Refused("only a cluster's last member can leave it so; remove the others first");
-  const std::pair last(glance.epoch, glance.stored);
+  const std::pair last(glance.term, glance.stored);
   if (is_reserved(record) && last != record.opened.rank())
     throw Refused(
         "this host does not have the commit of `wharf cluster init` as its last, so it is not the cluster's "
@@ -79,19 +79,19 @@ void check_is_last_member(const Record& record, const Name& name, const Glance& 
 }
 
 // It is opened as a relay does it, since the environment may already demand the quorum that is to be founded.
-Database open_to_found(const Home& home, Time timeout) {
-  Location location(home.database().string());
+Database open_to_found(const StateDirectory& state_dir, Time timeout) {
+  Location location(state_dir.database().string());
   location.is_for_relay = true;
   Database database = Database::State::open(location, {.timeout = timeout});
   if (glance_at(database).is_member) fail(Errc::invalid_argument, location.path, "is in a cluster already");
   return database;
 }
 
-void check_may_found(const Home& home, const EtcdOptions& etcd, Time timeout) {
-  check_may_create(home.database().string());
+void check_may_found(const StateDirectory& state_dir, const EtcdOptions& etcd, Time timeout) {
+  check_may_create(state_dir.database().string());
   std::string id = "new";  // which is no database's
-  if (has_database_at(home.database())) {
-    Database database = open_to_found(home, timeout);
+  if (has_database_at(state_dir.database())) {
+    Database database = open_to_found(state_dir, timeout);
     id = glance_at(database).database;
   }
   if (etcd.endpoints.empty()) return;
@@ -122,7 +122,7 @@ bool await_record(const Target& target, Etcd& etcd, const std::function<bool(con
 }
 
 bool is_led_by(const Record& record, const Name& name) {
-  return record.opener == name && record.opened.epoch == record.epoch;
+  return record.opener == name && record.opened.term == record.term;
 }
 
 // Whatever can be refused comes before the first change. A standby could not start beside a database that a failure had left.
@@ -131,32 +131,32 @@ std::string init_cluster(const Target& target, const std::string& key_file, cons
   if (std::filesystem::exists(key_file))
     throw Refused(key_file +
                   " exists, and was left untouched; name a new file, or leave out --key-out to use that key");
-  Home home(target.database);
-  check_may_found(home, etcd, target.timeout);
+  StateDirectory state_dir(target.database);
+  check_may_found(state_dir, etcd, target.timeout);
   bool is_founding = false;
   if (!key_file.empty()) create_key_file(key_file);
   const ScopeExit undo([&]() noexcept {
     if (is_founding) return;
     std::error_code ignored;  // the first error is the one to report
     if (!key_file.empty()) std::filesystem::remove(key_file, ignored);
-    if (home.is_new()) std::filesystem::remove(home.directory(), ignored);
+    if (state_dir.is_new()) std::filesystem::remove(state_dir.directory(), ignored);
   });
-  if (!home.try_lock()) fail(Errc::busy, path, "has a relay, or another command is at work on it");
-  Database database = open_to_found(home, target.timeout);
+  if (!state_dir.try_lock()) fail(Errc::busy, path, "has a relay, or another command is at work on it");
+  Database database = open_to_found(state_dir, target.timeout);
   const Enrolment enrolment{etcd, glance_at(database).database};
   std::optional<Etcd> client;
   if (!etcd.endpoints.empty()) client.emplace(etcd, enrolment.database);
   is_founding = true;
-  home.record().change([&](HostRecord& record) {
+  state_dir.record().change([&](HostRecord& record) {
     record = {};
     if (client) enrolment.put_in(record);
   });
-  RealEngine engine(home.database(), home.directory());
-  LaggingHost(engine, home.record(), {}, {}).found();
-  home.claim_name({}, {});
+  RealEngine engine(state_dir.database(), state_dir.directory());
+  LaggingHost(engine, state_dir.record(), {}, {}).found();
+  state_dir.claim_name({}, {});
   const std::string next = "Start wharf-relay beside it, and then on each standby's host.";
   if (!client) return path + " is a primary now. From its next open on, it needs its relay to start. " + next;
-  home.record().change([&](HostRecord& record) { record.founder_epoch = engine.last().epoch; });
+  state_dir.record().change([&](HostRecord& record) { record.founder_term = engine.last().term; });
   engine.join_quorum(enrolment.database);
   try {
     (void)client->find();  // to find a member that answers
@@ -165,7 +165,7 @@ std::string init_cluster(const Target& target, const std::string& key_file, cons
     fail(Errc::outcome_unknown, path,
          "is in a cluster now, which etcd may not list until wharf-relay has started: ", refused.what());
   }
-  home.record().change([](HostRecord& record) { record.founder_epoch.reset(); });
+  state_dir.record().change([](HostRecord& record) { record.founder_term.reset(); });
   return path +
          " is a primary now, but answers only while its relay runs, and takes commits once a second host has "
          "a copy. " +
@@ -173,22 +173,22 @@ std::string init_cluster(const Target& target, const std::string& key_file, cons
 }
 
 HostReport report_on(const Target& target, double lag_seconds_max) {
-  const Home home(target.database);
-  const DeskAnswer answer = ask_relay(home, order::status, std::min(target.timeout, status_wait_max));
+  const StateDirectory state_dir(target.database);
+  const AdminAnswer answer = ask_relay(state_dir, order::status, std::min(target.timeout, status_wait_max));
   HostReport report{
       .role = "standby", .relay = answer.has_relay ? "silent" : "stopped", .primary = {.state = "away"}};
   if (answer.text) {
     report = parse_report(text_of_answer(*answer.text));
   } else if (!answer.has_relay || has_database_at(target.database)) {
-    const Glance glance = glance_at_member(target.database);
+    const Glance glance = glance_at_peer(target.database);
     report.database = glance.database;
     report.quorum = glance.by_quorum;
-    report.epoch = glance.epoch;
+    report.term = glance.term;
     report.commit = glance.commit;
     report.stored = glance.stored;
     if (glance.confirms_alone) {
       report.role = "primary";
-      for (const ListedHost& host : hosts_known_at(home, glance).hosts) {
+      for (const ListedHost& host : hosts_known_at(state_dir, glance).hosts) {
         if (!host.is_lost() && host.state != ListedHost::State::primary)
           report.standbys.push_back({printable(host.name), printable(host.address), "away"});
       }
@@ -222,11 +222,11 @@ std::string demote(const Target& target, const Name& successor) {
                    [&](LaggingHost& host) { return host.demote(successor); });
 }
 
-std::string remove_member(const Target& target, const Name& name) {
+std::string remove_peer(const Target& target, const Name& name) {
   if (const auto enrolment = enrolment_of(target)) {
     Etcd etcd = enrolment->client();
     etcd.update([&](Record& record) { record.remove(name); });
-    if (!await_record(target, etcd, [&](const Record& record) { return !record.members.contains(name); }))
+    if (!await_record(target, etcd, [&](const Record& record) { return !record.peers.contains(name); }))
       fail(Errc::busy, target.database.string(), "'", name,
            "' is marked to leave, and will once the others have a quorum");
     if (name == enrolment->name) remove_outer_marks(target.database.string(), nullptr);
@@ -269,17 +269,17 @@ std::string vouch(const Target& target, const Name& name) {
 }
 
 std::string leave_cluster(const Target& target) {
-  const Glance glance = glance_at_member(target.database);
-  Home home(target.database);
+  const Glance glance = glance_at_peer(target.database);
+  StateDirectory state_dir(target.database);
   std::optional<Enrolment> enrolment = enrolment_of(target);
-  const HostRecord& own = home.record().get();
-  if (glance.confirms_alone || own.founder_epoch == glance.epoch || own.suspended_epoch == glance.epoch)
+  const HostRecord& own = state_dir.record().get();
+  if (glance.confirms_alone || own.founder_term == glance.term || own.suspended_term == glance.term)
     enrolment.reset();  // etcd has not listed it
-  if (enrolment) check_is_last_member(enrolment->client().read().record, enrolment->name, glance);
-  if (!home.try_lock()) fail(Errc::busy, target.database.string(), "has a relay; stop that first");
-  RealEngine(home.database(), home.directory()).leave();
+  if (enrolment) check_is_last_peer(enrolment->client().read().record, enrolment->name, glance);
+  if (!state_dir.try_lock()) fail(Errc::busy, target.database.string(), "has a relay; stop that first");
+  RealEngine(state_dir.database(), state_dir.directory()).leave();
   if (enrolment) enrolment->client().remove();
-  std::filesystem::remove_all(home.directory());
+  std::filesystem::remove_all(state_dir.directory());
   return target.database.string() + " is in no cluster now.";
 }
 

@@ -18,7 +18,7 @@ std::string init_cluster(const Target& target, const std::string& key_file, cons
 HostReport report_on(const Target& target, double lag_seconds_max);
 std::string promote(const Target& target, bool accepts_loss);
 std::string demote(const Target& target, const Name& successor);  // which may be empty
-std::string remove_member(const Target& target, const Name& name);
+std::string remove_peer(const Target& target, const Name& name);
 std::string switch_primary(const Target& target, const Name& name);
 std::string vouch(const Target& target, const Name& name);
 std::string leave_cluster(const Target& target);

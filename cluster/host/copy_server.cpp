@@ -26,14 +26,14 @@ bool covers(const replica::CopyBasis& has, const replica::CopyBasis& needed) {
 
 }  // namespace
 
-CopyServer::CopyServer(const std::string& directory, Pager& pager, replica::Replica& replica,
+CopyServer::CopyServer(const std::string& directory, Handle& handle, replica::Replica& replica,
                        uint64_t bytes_per_second, std::function<void()> ring, Log log)
-    : pager_(pager),
+    : handle_(handle),
       replica_(replica),
       bytes_per_second_(bytes_per_second),
       ring_(std::move(ring)),
       log_(std::move(log)),
-      landmarks_(directory, replica.confirms_alone() ? std::optional(replica.last().epoch) : std::nullopt) {}
+      landmarks_(directory, replica.confirms_alone() ? std::optional(replica.last().term) : std::nullopt) {}
 
 std::optional<CopyPart> CopyServer::read(const Name& standby, const CopyWish& wish, size_t bytes_max) try {
   Client& client = clients_[standby];
@@ -90,7 +90,7 @@ void CopyServer::begin(const Name& standby, Client& client, const CopyWish& wish
   client.copy.reset();
   client.needs_log_after = replica_.confirmed().number;
   hold_log();
-  auto sender = std::make_unique<replica::CopySender>(pager_, replica_);
+  auto sender = std::make_unique<replica::CopySender>(handle_, replica_);
   const replica::CopySource& source = sender->source();
   add_landmark(source.point, source.position);
   landmark_due_ = {};
@@ -111,7 +111,7 @@ void CopyServer::begin(const Name& standby, Client& client, const CopyWish& wish
 
 Fate CopyServer::fate_of(const replica::CopyPoint& point) {
   const auto find = [&](const History& history) { return history.find({point.tag, point.place.number}); };
-  return pager_.ask_history(find).fate;
+  return handle_.ask_history(find).fate;
 }
 
 // A position before which no later commit has changed a page.
@@ -159,14 +159,14 @@ void CopyServer::hold_log() {
 
 void CopyServer::add_landmark() {
   landmark_due_ = time_now() + landmark_gap;
-  const Pager::LanePtr lane = pager_.lane();
+  const Handle::LanePtr lane = handle_.lane();
   const LogPosition position = lane->pin(Start::durable);
   const wharf::Point point = lane->point();
   const std::optional<replica::Place> place = replica_.place_of(point.number);
   if (!place) return;
   add_landmark({*place, point.epoch}, position);
   last_landmark_ = point.number;
-  if (replica_.confirms_alone()) landmarks_.save(replica_.last().epoch);
+  if (replica_.confirms_alone()) landmarks_.save(replica_.last().term);
 }
 
 void CopyServer::add_landmark(const replica::CopyPoint& point, LogPosition reached) {

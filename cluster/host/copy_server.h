@@ -13,8 +13,8 @@ class CopyServer {
   using Log = std::function<void(const std::string& line)>;
 
   // See OutgoingCopy for `bytes_per_second` and `ring`.
-  CopyServer(const std::string& directory, Pager& pager, replica::Replica& replica, uint64_t bytes_per_second,
-             std::function<void()> ring, Log log);
+  CopyServer(const std::string& directory, Handle& handle, replica::Replica& replica,
+             uint64_t bytes_per_second, std::function<void()> ring, Log log);
 
   // As Engine::read_copy, but it may also throw Error.
   std::optional<CopyPart> read(const Name& standby, const CopyWish& wish, size_t bytes_max);
@@ -49,7 +49,7 @@ class CopyServer {
   void add_landmark();
   void add_landmark(const replica::CopyPoint& point, LogPosition reached);
 
-  Pager& pager_;
+  Handle& handle_;
   replica::Replica& replica_;
   uint64_t bytes_per_second_;
   std::function<void()> ring_;

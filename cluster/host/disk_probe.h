@@ -4,13 +4,13 @@
 
 #include <future>
 
-#include "host/home.h"
+#include "host/state_directory.h"
 
 namespace wharf::cluster {
 
 class DiskProbe {
  public:
-  explicit DiskProbe(const Home& home) : path_(home.directory() / "probe") {}
+  explicit DiskProbe(const StateDirectory& state_dir) : path_(state_dir.directory() / "probe") {}
 
   // Call it about once a second, with the last durable commit. It never waits, and writes only if that stands still.
   void tend(uint64_t durable);

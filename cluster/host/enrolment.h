@@ -1,7 +1,7 @@
 // How a host comes to be a member of a cluster whose primary etcd elects, and what it remembers of that.
 #pragma once
 
-#include "host/home.h"
+#include "host/state_directory.h"
 #include "net/etcd.h"
 
 namespace wharf::cluster {
@@ -14,7 +14,7 @@ struct Enrolment {
   std::string address;
 
   // These throw Refused. None if the cluster has no etcd.
-  static std::optional<Enrolment> read(const Home& home);
+  static std::optional<Enrolment> read(const StateDirectory& state_dir);
   void put_in(HostRecord& record) const;
 
   Etcd client() const { return {etcd, database}; }
@@ -25,10 +25,10 @@ void reserve_record(Etcd& etcd, const Point& last);
 bool is_reserved(const Record& record);
 
 // Makes sure that etcd lists this host, whose log ends at `last`. Throws Refused, and may then be called again.
-void enrol(const Home& home, const Enrolment& enrolment, Duty duty, const Point& last);
+void enrol(const StateDirectory& state_dir, const Enrolment& enrolment, Duty duty, const Point& last);
 bool was_removed(const Enrolment& enrolment);
 // Makes this host the only member, whatever the others hold, and even if etcd has lost the record. `known` is its relay's last.
-void seize(const Enrolment& enrolment, uint64_t last_epoch, const Record& known);
+void seize(const Enrolment& enrolment, uint64_t last_term, const Record& known);
 // Leaves a record that no host can join, and that ends the session of any that reads it (host/fork.h).
 void end_forked_cluster(const Enrolment& old, const std::string& new_id);
 bool has_forked(const Record& record);

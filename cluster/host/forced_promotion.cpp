@@ -21,7 +21,7 @@ struct Peers {
 };
 
 std::string order_relay(const Target& target, const char* request) {
-  const DeskAnswer answer = ask_relay(Home(target.database), request, target.timeout);
+  const AdminAnswer answer = ask_relay(StateDirectory(target.database), request, target.timeout);
   if (!answer.text) fail(Errc::busy, target.database.string(), "its relay did not answer; try again");
   return text_of_answer(*answer.text);
 }
@@ -62,23 +62,23 @@ void check_none_has_a_primary(const std::map<Name, Greeting>& greetings) {
   }
 }
 
-// Voters change only in an epoch whose first commit one of the old voters has.
+// Voters change only in a term whose first commit one of the old voters has.
 bool have_all_stopped(const Record& record, const Name& self, const std::map<Name, Greeting>& greetings) {
   return std::ranges::all_of(record.voters, [&](const Name& voter) {
     const auto found = greetings.find(voter);
     if (found == greetings.end()) return voter == self;
-    return found->second.last_epoch != 0 && found->second.last_epoch <= record.opened.epoch;
+    return found->second.last_term != 0 && found->second.last_term <= record.opened.term;
   });
 }
 
 bool has_lost_data(Etcd& etcd, const Peers& peers, const std::map<Name, Greeting>& greetings,
-                   uint64_t own_epoch) {
+                   uint64_t own_term) {
   const std::optional<StoredRecord> stored = etcd.find();
   if (!stored) return true;
   const Record& found = stored->record;
-  const auto is_ahead = [&](const auto& each) { return each.second.last_epoch > found.epoch; };
-  return own_epoch > found.epoch || std::ranges::any_of(greetings, is_ahead) ||
-         (peers.record && (peers.record->epoch > found.epoch || peers.record->sessions > found.sessions));
+  const auto is_ahead = [&](const auto& each) { return each.second.last_term > found.term; };
+  return own_term > found.term || std::ranges::any_of(greetings, is_ahead) ||
+         (peers.record && (peers.record->term > found.term || peers.record->runs > found.runs));
 }
 
 // This host may only be cut off from the others. If they can elect a primary, etcd shows it.
@@ -87,7 +87,7 @@ void check_nobody_is_elected(const Target& target, Etcd& etcd) {
     return !record.primary.empty() || !record.winners().empty();
   };
   etcd.update([&](Record& record) {
-    if (elects(record)) record.raise_epoch();
+    if (elects(record)) record.raise_term();
   });
   if (await_record({target.database, election_wait}, etcd, elects))
     throw Refused("the cluster can still elect a primary, and lose nothing; use `wharf cluster switch`");
@@ -99,7 +99,7 @@ void check_may_lead(const Target& target) {
     throw Refused("this host's relay must be running, so that it can tell whether there is still a primary");
   if (report.primary.state != "away" && report.primary.state != "parted" && report.role != "primary")
     throw Refused("the primary '" + report.primary.name + "' is still there; use `wharf cluster switch`");
-  if (!has_database_at(target.database) || glance_at_member(target.database).is_half_copied)
+  if (!has_database_at(target.database) || glance_at_peer(target.database).is_half_copied)
     fail(Errc::invalid_argument, target.database.string(),
          "has no whole copy, so it cannot become the primary");
 }
@@ -124,8 +124,8 @@ std::string describe_peers(const Relay& relay) {
   const RelayOptions& options = relay.options();
   std::set<std::string> addresses(options.join.begin(), options.join.end());
   nlohmann::json json{{"key_file", std::filesystem::absolute(options.key_file).string()}};
-  if (const Record* record = relay.record(); record != nullptr && !record->members.empty()) {
-    for (const auto& [name, member] : record->members) addresses.insert(member.address);
+  if (const Record* record = relay.record(); record != nullptr && !record->peers.empty()) {
+    for (const auto& [name, peer] : record->peers) addresses.insert(peer.address);
     json["record"] = encode_record(*record);
   }
   addresses.erase(options.address);
@@ -138,10 +138,10 @@ std::string force_promotion(const Target& target, const Enrolment& enrolment) {
     return announce_fork(target, *forked);
   check_may_lead(target);
   const Peers peers = ask_for_peers(target);
-  const uint64_t own_epoch = glance_at_member(target.database).epoch;
+  const uint64_t own_term = glance_at_peer(target.database).term;
   Etcd etcd = enrolment.client();
   std::map<Name, Greeting> greetings = greet_peers(peers, enrolment);
-  const bool is_lost = has_lost_data(etcd, peers, greetings, own_epoch);
+  const bool is_lost = has_lost_data(etcd, peers, greetings, own_term);
   if (!is_lost) {
     check_nobody_is_elected(target, etcd);
     greetings = greet_peers(peers, enrolment);  // only those that are cut off from etcd have a primary now
@@ -152,7 +152,7 @@ std::string force_promotion(const Target& target, const Enrolment& enrolment) {
     return announce_fork(
         target, fork_database(target.database, enrolment, [&] { order_relay(target, order::step_aside); }));
   }
-  seize(enrolment, own_epoch, peers.record.value_or(Record()));
+  seize(enrolment, own_term, peers.record.value_or(Record()));
   return await_office(target, enrolment) + " Restart any other relay that does not join by itself.";
 }
 

@@ -28,8 +28,8 @@ constexpr std::chrono::milliseconds nap{20};
 constexpr int relay_naps_max = 1500;
 
 // The command holds this from before it dismisses the relay until it has ended. None if another process has it.
-std::optional<Descriptor> try_lock_fork(const Home& home) {
-  const std::string path = home.directory() / "fork-lock";
+std::optional<Descriptor> try_lock_fork(const StateDirectory& state_dir) {
+  const std::string path = state_dir.directory() / "fork-lock";
   Descriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, S_IRUSR | S_IWUSR),
                   "open " + path);
   if (flock(file.number(), LOCK_EX | LOCK_NB) == 0) return file;
@@ -38,13 +38,13 @@ std::optional<Descriptor> try_lock_fork(const Home& home) {
 }
 
 // It is removed last, and so tells a fork that was cut short from a restore of the operator's own.
-fs::path backup_in(const Home& home) {
-  return home.directory() / "fork-backup";
+fs::path backup_in(const StateDirectory& state_dir) {
+  return state_dir.directory() / "fork-backup";
 }
 
-File open_main(const Home& home) {
-  std::optional<File> file = File::open(home.database().string(), Access::write);
-  if (!file) fail(Errc::not_found, home.database().string(), "has no database");
+File open_main(const StateDirectory& state_dir) {
+  std::optional<File> file = File::open(state_dir.database().string(), Access::write);
+  if (!file) fail(Errc::not_found, state_dir.database().string(), "has no database");
   return std::move(*file);
 }
 
@@ -54,8 +54,8 @@ FileHeader header_of(const File& main) {
   return *header;
 }
 
-void copy_files(const Home& home, const platform::Path& copy) {
-  const File main = open_main(home);
+void copy_files(const StateDirectory& state_dir, const platform::Path& copy) {
+  const File main = open_main(state_dir);
   if (!outwait_the_dying([&] { return !Membership(main).try_be_first(); }))
     fail(Errc::busy, main.path(),
          "must get a new id, since etcd has lost its data and some voters may go on confirming. Stop every ",
@@ -69,8 +69,8 @@ void copy_files(const Home& home, const platform::Path& copy) {
 }
 
 // A backup has only what is confirmed. The rest is confirmed in a copy, since the fork may yet fail.
-void back_up_all_that_is_stored(const Home& home) {
-  const fs::path folder = home.directory() / "fork-copy";
+void back_up_all_that_is_stored(const StateDirectory& state_dir) {
+  const fs::path folder = state_dir.directory() / "fork-copy";
   fs::remove_all(folder);
   if (mkdir(folder.c_str(), S_IRWXU) != 0) refuse_with_errno("make " + folder.string());
   const ScopeExit tidy([&]() noexcept {
@@ -79,28 +79,28 @@ void back_up_all_that_is_stored(const Home& home) {
   });
   Location location((folder / "db").string());
   location.is_for_relay = true;
-  copy_files(home, location.path);
+  copy_files(state_dir, location.path);
   Database copy = Database::State::open(location, {.create = false, .local_reads = true});
-  replica::Replica(Database::State::engine_behind(copy).pager()).leave();
+  replica::Replica(Database::State::engine_behind(copy).handle()).leave();
   BackupOptions options;
   options.pace.bytes_per_second = 0;
   options.with_feed = options.allow_damage = true;
-  fs::remove(backup_in(home));
-  backup(copy, backup_in(home), options);
+  fs::remove(backup_in(state_dir));
+  backup(copy, backup_in(state_dir), options);
 }
 
 // Each step can be repeated.
-Enrolment found_cluster_of_fork(const Home& home, Enrolment enrolment) {
-  const File main = open_main(home);
+Enrolment found_cluster_of_fork(const StateDirectory& state_dir, Enrolment enrolment) {
+  const File main = open_main(state_dir);
   const uint64_t id = header_of(main).identity.database_id;
   Enrolment old = enrolment;
-  old.database = spelled_id(describe_backup(backup_in(home)).database_id);
+  old.database = spelled_id(describe_backup(backup_in(state_dir)).database_id);
   enrolment.database = spelled_id(id);
   end_forked_cluster(old, enrolment.database);
   if (!enrolment.client().find()) seize(enrolment, 0, {});
-  home.record().change([&](HostRecord& record) { enrolment.put_in(record); });
+  state_dir.record().change([&](HostRecord& record) { enrolment.put_in(record); });
   write_quorum_file(main.path(), &main, id);
-  fs::remove(backup_in(home));
+  fs::remove(backup_in(state_dir));
   return enrolment;
 }
 
@@ -108,37 +108,39 @@ Enrolment found_cluster_of_fork(const Home& home, Enrolment enrolment) {
 
 Enrolment fork_database(const fs::path& database, const Enrolment& old,
                         const std::function<void()>& dismiss_relay) {
-  std::optional<Descriptor> lock;  // which must outlast that of the home
-  Home home(database);
-  const bool has_relay = !home.try_lock();  // which refuses any user but the relay's
-  if (lock = try_lock_fork(home); !lock) fail(Errc::busy, database.string(), "is being promoted already");
+  std::optional<Descriptor> lock;  // which must outlast that of the state directory
+  StateDirectory state_dir(database);
+  const bool has_relay = !state_dir.try_lock();  // which refuses any user but the relay's
+  if (lock = try_lock_fork(state_dir); !lock)
+    fail(Errc::busy, database.string(), "is being promoted already");
   if (has_relay) dismiss_relay();
-  for (int naps = 0; has_relay && !home.try_lock(); std::this_thread::sleep_for(nap)) {
+  for (int naps = 0; has_relay && !state_dir.try_lock(); std::this_thread::sleep_for(nap)) {
     if (++naps > relay_naps_max)
       fail(Errc::busy, database.string(), "its relay did not step aside; try again");
   }
-  back_up_all_that_is_stored(home);
-  const uint64_t old_id = header_of(open_main(home)).identity.database_id;
+  back_up_all_that_is_stored(state_dir);
+  const uint64_t old_id = header_of(open_main(state_dir)).identity.database_id;
   try {
-    restore({backup_in(home)}, home.database(), {.replace = true, .keep_rights = true});
-    return found_cluster_of_fork(home, old);
+    restore({backup_in(state_dir)}, state_dir.database(), {.replace = true, .keep_rights = true});
+    return found_cluster_of_fork(state_dir, old);
   } catch (const std::runtime_error& error) {
-    if (header_of(open_main(home)).identity.database_id != old_id)
+    if (header_of(open_main(state_dir)).identity.database_id != old_id)
       fail(Errc::outcome_unknown, database.string(),
            "has its new id, and no cluster yet; run this command again: ", error.what());
-    fs::remove(backup_in(home));
+    fs::remove(backup_in(state_dir));
     throw;
   }
 }
 
 std::optional<Enrolment> finish_interrupted_fork(const fs::path& database, const Enrolment& old) {
-  Home home(database);
-  if (!fs::exists(backup_in(home)) || !has_database_at(database) ||
-      describe_backup(backup_in(home)).database_id == header_of(open_main(home)).identity.database_id)
+  StateDirectory state_dir(database);
+  if (!fs::exists(backup_in(state_dir)) || !has_database_at(database) ||
+      describe_backup(backup_in(state_dir)).database_id ==
+          header_of(open_main(state_dir)).identity.database_id)
     return std::nullopt;
-  if (!home.try_lock())
+  if (!state_dir.try_lock())
     fail(Errc::busy, database.string(), "has a relay or a command at work; stop that first");
-  return found_cluster_of_fork(home, old);
+  return found_cluster_of_fork(state_dir, old);
 }
 
 void outlast_forks(const fs::path& database, const std::function<bool()>& is_stopped,
@@ -147,7 +149,7 @@ void outlast_forks(const fs::path& database, const std::function<bool()>& is_sto
     try {
       return relay();
     } catch (const StepsAside&) {
-      while (!is_stopped() && !try_lock_fork(Home(database))) std::this_thread::sleep_for(nap);
+      while (!is_stopped() && !try_lock_fork(StateDirectory(database))) std::this_thread::sleep_for(nap);
     }
   }
 }

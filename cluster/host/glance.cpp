@@ -21,16 +21,16 @@ bool has_database_at(const std::filesystem::path& path) {
 }
 
 Glance glance_at(Database& database) {
-  const Pager& pager = Database::State::engine_behind(database).pager();
-  const Region& region = pager.log().region();
-  const bool has_quorum_file = read_quorum_file(pager.files().path(), &pager.files().main()).has_value();
+  const Handle& handle = Database::State::engine_behind(database).handle();
+  const Region& region = handle.log().region();
+  const bool has_quorum_file = read_quorum_file(handle.files().path(), &handle.files().main()).has_value();
   const NodeRecord node = is_node(region) ? node_record(region) : NodeRecord();
   return {.is_member = has_quorum_file || node.settings.is_member(),
           .confirms_alone = !has_quorum_file && node.settings.has(NodeSettings::confirms_alone),
           .by_quorum = has_quorum_file || node.settings.has(NodeSettings::by_quorum),
           .is_half_copied = node.settings.has(NodeSettings::copying),
           .database = spelled_id(region.header().database_id),
-          .epoch = node.settings.is_rewriting() ? 0 : node.epoch,
+          .term = node.settings.is_rewriting() ? 0 : node.term,
           .commit = confirmed(region).commit,
           .stored = node.settings.has(NodeSettings::copying) ? 0 : region->log.indexed.point().commit};
 }
@@ -42,12 +42,12 @@ Glance glance_at(const std::filesystem::path& path) {
 
 std::string host_list_at(const std::filesystem::path& path) {
   const Database database = Database::open(path, {.read_only = true, .local_reads = true});
-  const Pager::LanePtr lane = Database::State::engine_behind(database).pager().lane();
+  const Handle::LanePtr lane = Database::State::engine_behind(database).handle().lane();
   lane->pin(Start::durable);
   return tree::read_host_list(*lane);
 }
 
-Glance glance_at_member(const std::filesystem::path& path) {
+Glance glance_at_peer(const std::filesystem::path& path) {
   Glance glance = glance_at(path);
   if (!glance.is_member)
     fail(Errc::invalid_argument, path.string(),

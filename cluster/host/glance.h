@@ -3,7 +3,7 @@
 
 #include <filesystem>
 
-#include "pager/pager.h"
+#include "handle/handle.h"
 #include "wharf/wharf.h"
 
 namespace wharf::cluster {
@@ -14,9 +14,9 @@ struct Glance {
   bool by_quorum = false;
   bool is_half_copied = false;
   std::string database;  // its id
-  uint64_t epoch = 0;
+  uint64_t term = 0;
   uint64_t commit = 0;
-  uint64_t stored = 0;  // the last commit, confirmed or not, which is of that epoch
+  uint64_t stored = 0;  // the last commit, confirmed or not, which is of that term
 };
 
 std::string spelled_id(uint64_t database_id);
@@ -26,7 +26,7 @@ bool has_database_at(const std::filesystem::path& path);
 
 Glance glance_at(Database& database);
 Glance glance_at(const std::filesystem::path& path);
-Glance glance_at_member(const std::filesystem::path& path);   // Errc::invalid_argument if it is none
+Glance glance_at_peer(const std::filesystem::path& path);     // Errc::invalid_argument if it is none
 std::string host_list_at(const std::filesystem::path& path);  // as protocol/host_list.h encodes it
 
 }  // namespace wharf::cluster

@@ -11,7 +11,7 @@ namespace {
 constexpr Time retry_gap = std::chrono::milliseconds(100);
 
 uint64_t path_checksum_of(const RealEngine& engine) {
-  return checksum(engine.pager().files().main().path().text());
+  return checksum(engine.handle().files().main().path().text());
 }
 
 }  // namespace
@@ -20,7 +20,7 @@ Standing LaggingHost::standing() const {
   const Point last = engine_.last();
   return {.is_open = engine_.is_open(),
           .is_sure = engine_.has_history() && !engine_.has_quorum() && HostMachine::is_sure(state_),
-          .epoch = last.epoch,
+          .term = last.term,
           .number = last.number};
 }
 
@@ -33,15 +33,15 @@ void LaggingHost::look() {
                  .marked_version = state_.marked_version,
                  .status = state_.status};
   if (next.has_history) {
-    if (!has_read_marks_) next.marked_version = read_version_marks(engine_.pager().files().main());
-    // The commit must be of the list's epoch, and no earlier than the list's own.
+    if (!has_read_marks_) next.marked_version = read_version_marks(engine_.handle().files().main());
+    // The commit must be of the list's term, and no earlier than the list's own.
     std::string bytes;
     for (next.last = engine_.confirmed();;) {
       bytes = engine_.host_list();
       const Point before = std::exchange(next.last, engine_.confirmed());
-      if (before.epoch == next.last.epoch) break;
+      if (before.term == next.last.term) break;
     }
-    next.list = decode_host_list(bytes, next.last.epoch);
+    next.list = decode_host_list(bytes, next.last.term);
     next.leads = engine_.confirms_alone() || is_suspended();
     next.was_moved = next.record.path_checksum && next.record.path_checksum != path_checksum_of(engine_);
     has_read_marks_ = true;
@@ -50,7 +50,7 @@ void LaggingHost::look() {
 }
 
 bool LaggingHost::is_suspended() const {
-  return !engine_.has_quorum() && record_.get().suspended_epoch == engine_.last().epoch;
+  return !engine_.has_quorum() && record_.get().suspended_term == engine_.last().term;
 }
 
 bool LaggingHost::tend(const Status& status, Time now) {
@@ -92,7 +92,7 @@ void LaggingHost::note_own_change(const HostList& list) try {
 // The marks come first, since they may be on another disk than a full one.
 void LaggingHost::note_version(uint64_t version) {
   if (engine_.has_history() && (state_.marked_version != version || !is_marked_)) {
-    write_version_marks(engine_.pager().files().main(), version);
+    write_version_marks(engine_.handle().files().main(), version);
     state_.marked_version = version;
     is_marked_ = true;
   }
@@ -101,7 +101,7 @@ void LaggingHost::note_version(uint64_t version) {
     if (engine_.has_history()) record.path_checksum = path_checksum_of(engine_);
     if (!state_.list) return;
     record.old_hosts.clear();
-    record.old_epochs.clear();
+    record.old_terms.clear();
   });
   state_.record = record_.get();
 }
@@ -111,7 +111,7 @@ void LaggingHost::step_down_for(const Answer& rival) {
   reached("host.steps_down");
   const ScopeExit stop([&]() noexcept { engine_.stop_leading(); });
   log_("'" + rival.from + "' shows another primary, which may have been promoted later. " + demote({}));
-  if (rival.standing.epoch > engine_.last().epoch) unrecorded_yield_ = {engine_.last(), rival.standing.epoch};
+  if (rival.standing.term > engine_.last().term) unrecorded_yield_ = {engine_.last(), rival.standing.term};
 }
 
 void LaggingHost::admit(const Name& standby) try {
@@ -119,14 +119,14 @@ void LaggingHost::admit(const Name& standby) try {
   if (const std::optional<HostList> list = machine_.admit(state_, standby)) commit(*list);
 } catch (const Error& error) {
   const std::string cause = concat("the primary cannot list '", standby, "': ", error.what());
-  if (!state_.list || !hosts().has_member(standby)) throw Refused(cause);
+  if (!state_.list || !hosts().has_peer(standby)) throw Refused(cause);
   log_(cause);  // only its address is out of date
 }
 
 void LaggingHost::found() {
   const HostList list{
-      .epoch = std::max(engine_.last().epoch + 1, epoch_by_clock()), .changes = 1, .past = {}, .hosts = {}};
-  engine_.found(list.epoch, encode(list, engine_.host_list_bytes_max()));
+      .term = std::max(engine_.last().term + 1, term_by_clock()), .changes = 1, .past = {}, .hosts = {}};
+  engine_.found(list.term, encode(list, engine_.host_list_bytes_max()));
   look();
   note_version(list.version());
 }
@@ -136,11 +136,11 @@ std::string LaggingHost::promote(bool accepts_loss) {
   engine_.check_may_lead();
   engine_.settle();
   look();
-  const HostList list = machine_.promote(state_, epoch_by_clock(), accepts_loss);
+  const HostList list = machine_.promote(state_, term_by_clock(), accepts_loss);
   const std::string bytes = encode(list, engine_.host_list_bytes_max());
   if (!state_.leads) note_version(list.version());
   reached("host.promotes");
-  std::string text = engine_.promote(list.epoch, bytes);
+  std::string text = engine_.promote(list.term, bytes);
   note_own_change(list);
   return text;
 }
@@ -153,7 +153,7 @@ std::string LaggingHost::demote(const Name& successor) {
       successor.empty() ? std::nullopt : std::optional(machine_.name_successor(state_, successor));
   state_.leads = false;
   if (is_suspended()) {
-    record_.change([](HostRecord& record) { record.suspended_epoch.reset(); });
+    record_.change([](HostRecord& record) { record.suspended_term.reset(); });
     engine_.allow_writes(false);  // so that they no longer wait
   } else {
     engine_.stop_writers();
@@ -176,7 +176,7 @@ std::string LaggingHost::remove(const std::string& name_or_address) {
 }
 
 void LaggingHost::note_suspension() {
-  record_.change([&](HostRecord& record) { record.suspended_epoch = engine_.last().epoch; });
+  record_.change([&](HostRecord& record) { record.suspended_term = engine_.last().term; });
 }
 
 void LaggingHost::seek_quorum() {
@@ -186,13 +186,13 @@ void LaggingHost::seek_quorum() {
 }
 
 void LaggingHost::stop_seeking_quorum() {
-  if (!record_.get().seeks_quorum && !record_.get().suspended_epoch) return;
+  if (!record_.get().seeks_quorum && !record_.get().suspended_term) return;
   if (is_suspended()) {
     engine_.resume();
     log_("no quorum was founded, and this relay has no --etcd, so this host confirms commits alone again");
   }
   record_.change([](HostRecord& record) {
-    record.suspended_epoch.reset();
+    record.suspended_term.reset();
     record.seeks_quorum = false;
   });
 }

@@ -31,7 +31,7 @@ class LaggingHost final : public RollCallHost {
   std::optional<Name> silent_predecessor(Time since) const {
     return machine_.silent_predecessor(state_, since);
   }
-  HostList hosts() const { return known_hosts(state_.list, state_.record, state_.last.epoch); }
+  HostList hosts() const { return known_hosts(state_.list, state_.record, state_.last.term); }
   std::vector<std::string> problems(Time now) const { return machine_.problems(state_, now); }
   std::string obstacles(Time now) const { return machine_.obstacles(state_, now); }
 

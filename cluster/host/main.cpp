@@ -96,9 +96,9 @@ void add_etcd_options(CLI::App& app, EtcdOptions& etcd) {
 }
 
 std::optional<archive::YieldName> find_yield(const std::filesystem::path& database) try {
-  const std::optional<HostRecord::Yield> yield = Home(database).record().get().yield;
+  const std::optional<HostRecord::Yield> yield = StateDirectory(database).record().get().yield;
   if (!yield) return std::nullopt;
-  return archive::YieldName{yield->to_epoch, {yield->last.number, yield->last.digest}};
+  return archive::YieldName{yield->to_term, {yield->last.number, yield->last.digest}};
 } catch (const Refused&) {
   return std::nullopt;  // only the relay's user may read its record
 }
@@ -149,13 +149,13 @@ bool is_disk_trouble(const std::runtime_error& error, bool has_its_file) {
 }
 
 // Only a recovery can say what a disk that failed has kept. So the relay lets go of everything, and begins as a new process would.
-void outlast_disk_trouble(const Home& home, const std::function<void()>& relay) {
+void outlast_disk_trouble(const StateDirectory& state_dir, const std::function<void()>& relay) {
   for (std::string last_failure; !cli::stop_requested(); platform::sleep_for(platform::second)) {
-    const std::optional<ino_t> before = inode_at(home.database());
+    const std::optional<ino_t> before = inode_at(state_dir.database());
     try {
       return relay();
     } catch (const std::runtime_error& error) {
-      const std::optional<ino_t> after = inode_at(home.database());
+      const std::optional<ino_t> after = inode_at(state_dir.database());
       if (!is_disk_trouble(error, after && (!before || before == after))) throw;
       if (std::exchange(last_failure, error.what()) != error.what())
         log_line("the relay waits for its disk: " + last_failure);
@@ -232,7 +232,7 @@ void add_relay_options(CLI::App& app) {
     options.engine.sets_log_keep = true;
     options.engine.handle.interrupted = cli::stop_requested;
     const auto serve = [&] { archives->empty() ? Service(options).run() : run_both(options, archiving); };
-    outlast_disk_trouble(Home(options.database),
+    outlast_disk_trouble(StateDirectory(options.database),
                          [&] { outlast_forks(options.database, cli::stop_requested, serve); });
   });
 }
@@ -274,7 +274,7 @@ class ClusterCommands {
         [this] { return vouch(target(), name_); })
         .add_option("NAME", name_, "That host's name")
         ->required();
-    add("remove", "Take a host out of the cluster", [this] { return remove_member(target(), name_); })
+    add("remove", "Take a host out of the cluster", [this] { return remove_peer(target(), name_); })
         .add_option("NAME", name_, "That host's name or, without etcd, its address in --join")
         ->required();
     add("leave", "Make this primary an ordinary database again", [this] { return leave_cluster(target()); });
@@ -288,7 +288,7 @@ class ClusterCommands {
   }
 
  private:
-  Target target() const { return {Home(database_).database(), time_of(timeout_seconds_)}; }
+  Target target() const { return {StateDirectory(database_).database(), time_of(timeout_seconds_)}; }
 
   CLI::App& add_bare(const std::string& name, const std::string& summary) {
     CLI::App& command = *app_.add_subcommand(name, summary);
@@ -345,8 +345,8 @@ int run(int argument_count, char** arguments) {
   };
   CLI::App app("", program);
   try {
-    if (argument_count > 0 && std::string_view(arguments[0]) == spare_program) {
-      run_spare(std::span(arguments, argument_count), log_line);
+    if (argument_count > 0 && std::string_view(arguments[0]) == fallback_program) {
+      run_fallback(std::span(arguments, argument_count), log_line);
       return success;
     }
     app.set_version_flag("--version", "wharf-relay " WHARF_VERSION);

@@ -17,7 +17,7 @@ void describe_election(const Record& record, HostReport& report) {
   std::string empty;
   for (const Name& name : record.voters) {
     const auto found = record.reports.find(name);
-    if (found != record.reports.end() && (found->second.sure || record.members.at(name).vouched)) continue;
+    if (found != record.reports.end() && (found->second.sure || record.peers.at(name).vouched)) continue;
     std::string& list = found == record.reports.end()     ? missing
                         : record.reports_empty_disk(name) ? empty
                                                           : unsure;
@@ -67,7 +67,7 @@ HostReport Observer::report(Time now) {
   HostReport report{.database = engine_.database_id(),
                     .role = status.role == Role::primary ? "primary" : "standby",
                     .relay = "running",
-                    .epoch = last.epoch,
+                    .term = last.term,
                     .commit = confirmed.number,
                     .stored = last.number};
   if (status.role == Role::primary) {
@@ -96,8 +96,8 @@ Condition Observer::condition(uint32_t mode, const std::string& disk_failure) co
   const Status status = relay_.node().status();
   if (!status.sure) found.emplace_back("has not caught up since it started or lost its links");
   if (!status.reaches_etcd) found.emplace_back("cannot reach etcd");
-  for (const auto& [name, member] : record->members) {
-    if (name == relay_.options().name || member.duty != Duty::vote) continue;
+  for (const auto& [name, peer] : record->peers) {
+    if (name == relay_.options().name || peer.duty != Duty::vote) continue;
     const auto standby = status.standbys.find(name);
     if (!relay_.listens_to(name)) {
       found.push_back("is not linked to '" + name + "'");
@@ -125,7 +125,7 @@ void Observer::list_weaknesses(const Condition& own, HostReport& report) const {
 void Observer::describe_primary(const Status& status, Time now, HostReport& report) const {
   std::map<Name, std::string> addresses;
   if (const Record* record = relay_.record()) {
-    for (const auto& [name, member] : record->members) addresses[name] = member.address;
+    for (const auto& [name, peer] : record->peers) addresses[name] = peer.address;
     addresses.erase(record->primary);
   } else {
     for (const auto& [name, standby] : status.standbys) addresses[name] = relay_.address_of(name);

@@ -60,11 +60,11 @@ HostRecord read_old_notes(const fs::path& directory) {
     if (name.starts_with(standby_prefix)) record.old_hosts[name.substr(standby_prefix.size())] = text.str();
     if (name == "etcd") read_etcd(text, record);
     if (name == "seeks-quorum") record.seeks_quorum = true;
-    if (name == "epochs") record.old_epochs.assign(std::istream_iterator<uint64_t>(text), {});
-    if (uint64_t epoch = 0; name == "founder" && text >> epoch) record.founder_epoch = epoch;
-    if (uint64_t epoch = 0; name == "unseated" && text >> epoch) record.suspended_epoch = epoch;
-    if (HostRecord::Yield yield; name == "yield" && text >> yield.last.epoch >> yield.last.number >>
-                                                        yield.last.digest >> yield.to_epoch)
+    if (name == "epochs") record.old_terms.assign(std::istream_iterator<uint64_t>(text), {});
+    if (uint64_t term = 0; name == "founder" && text >> term) record.founder_term = term;
+    if (uint64_t term = 0; name == "unseated" && text >> term) record.suspended_term = term;
+    if (HostRecord::Yield yield;
+        name == "yield" && text >> yield.last.term >> yield.last.number >> yield.last.digest >> yield.to_term)
       record.yield = yield;
   }
   return record;

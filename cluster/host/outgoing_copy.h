@@ -47,7 +47,7 @@ class OutgoingCopy {
 };
 
 inline Point point_of(const replica::Place& place) {
-  return {place.epoch, place.number, place.digest};
+  return {place.term, place.number, place.digest};
 }
 
 }  // namespace wharf::cluster

@@ -36,10 +36,10 @@ bool QuorumFounder::tend(bool has_passed_roll_call, Time now) try {
   return false;
 }
 
-void QuorumFounder::found(Etcd& etcd, uint64_t epoch_min) {
+void QuorumFounder::found(Etcd& etcd, uint64_t term_min) {
   if (duty_ != Duty::vote) throw Refused("the first member of a cluster must vote");
   Record record = Record::found(options_.name, options_.address, engine_.confirmed());
-  record.epoch = std::max(record.epoch, epoch_min);
+  record.term = std::max(record.term, term_min);
   etcd.create(record);
 }
 
@@ -47,7 +47,7 @@ void QuorumFounder::force() {
   engine_.check_may_lead();
   Etcd etcd(options_.etcd, engine_.database_id());
   if (etcd.find()) throw Refused("etcd has a quorum of this database, which this host is about to join");
-  found(etcd, epoch_by_clock());
+  found(etcd, term_by_clock());
 }
 
 }  // namespace wharf::cluster

@@ -21,7 +21,7 @@ class QuorumFounder {
   const std::string& obstacle() const { return obstacle_; }  // empty if etcd is ready for a record
 
  private:
-  void found(Etcd& etcd, uint64_t epoch_min);
+  void found(Etcd& etcd, uint64_t term_min);
 
   RealEngine& engine_;
   RelayOptions options_;

@@ -15,7 +15,7 @@ namespace wharf::cluster {
 namespace {
 
 replica::Place place_of(const Point& point) {
-  return {point.epoch, point.number, point.digest};
+  return {point.term, point.number, point.digest};
 }
 
 auto refusing(const auto& work) try { return work(); } catch (const Error& error) {
@@ -33,8 +33,8 @@ RealEngine::RealEngine(std::string path, std::string directory, EngineOptions op
   if (has_database_at(path_)) open();
 }
 
-Pager& RealEngine::pager() const {
-  return Database::State::engine_behind(database_.value()).pager();
+Handle& RealEngine::handle() const {
+  return Database::State::engine_behind(database_.value()).handle();
 }
 
 void RealEngine::open() {
@@ -44,11 +44,11 @@ void RealEngine::open() {
   location.is_for_relay = true;
   database_ = Database::State::open(location, options_.handle);
   database_id_ = glance_at(*database_).database;
-  replica_.emplace(pager(), options_.is_spare,
-                   [this] { replica::CopyReceiver(directory_, &pager(), {}).discard(); });
-  if (options_.is_spare) return;
-  if (has_outlived_quorum()) remove_outer_marks(location.path, &pager().files().main());
-  if (replica_->has_quorum() || read_quorum_file(location.path, &pager().files().main()))
+  replica_.emplace(handle(), options_.is_fallback,
+                   [this] { replica::CopyReceiver(directory_, &handle(), {}).discard(); });
+  if (options_.is_fallback) return;
+  if (has_outlived_quorum()) remove_outer_marks(location.path, &handle().files().main());
+  if (replica_->has_quorum() || read_quorum_file(location.path, &handle().files().main()))
     join_quorum(database_id_);
   if (receiver().is_whole() && replica_->is_copying()) install_copy();
   if (receiver().next() == 0) receiver_.reset();  // making it has removed whatever an earlier copy left
@@ -63,35 +63,36 @@ void RealEngine::join_quorum(const std::string& database_id) {
   const char* const end = database_id.data() + database_id.size();
   if (database_id.empty() || std::from_chars(database_id.data(), end, id, 16).ptr != end)
     throw Refused("'" + database_id + "' is no database's id");
-  write_quorum_file(path_, replica_ ? &pager().files().main() : nullptr, id);
+  write_quorum_file(path_, replica_ ? &handle().files().main() : nullptr, id);
   if (replica_) replica_->join_quorum();
   has_quorum_ = true;
   stop_leading();
 }
 
 bool RealEngine::mark_machine() const {
-  return write_outer_marks(pager().files().main(), pager().log().region().header().database_id, has_quorum_);
+  return write_outer_marks(handle().files().main(), handle().log().region().header().database_id,
+                           has_quorum_);
 }
 
-void RealEngine::mark_epoch() {
-  const Pager::LanePtr lane = pager().lane();
+void RealEngine::mark_term() {
+  const Handle::LanePtr lane = handle().lane();
   lane->pin(Start::durable);
-  write_epoch_marks(pager().files().main(), lane->point().epoch);
+  write_epoch_marks(handle().files().main(), lane->point().epoch);
 }
 
 bool RealEngine::has_outlived_quorum() const {
-  const platform::File& main = pager().files().main();
+  const platform::File& main = handle().files().main();
   if (replica_.value().has_quorum() || !has_history() || platform::size_of(quorum_file_path(main.path())))
     return false;
   const std::optional<uint64_t> tag = read_epoch_mark(main);
   const auto find = [&](const History& history) {
-    const bool has_it = history.search([&](const Epoch& epoch) { return epoch.tag == tag; }).has_value();
+    const bool has_it = history.search([&](const Epoch& term) { return term.tag == tag; }).has_value();
     return Finding{has_it ? Fate::confirmed : Fate::absent};
   };
   Fate fate = Fate::unknown;
   if (tag)
     unrecorded(
-        "the quorum may mend the history", [&] { fate = pager().ask_history(find).fate; }, Errc::corrupt);
+        "the quorum may mend the history", [&] { fate = handle().ask_history(find).fate; }, Errc::corrupt);
   return fate == Fate::confirmed;
 }
 
@@ -99,8 +100,8 @@ void RealEngine::start_ringing(std::function<void()> ring, CopyServer::Log log) 
   ring_ = std::move(ring);
   log_ = std::move(log);
   if (!replica_) return;
-  copies_.emplace(directory_, pager(), *replica_, options_.copy_bytes_per_second, ring_, log_);
-  patrol_.emplace(pager(), options_.check_bytes_per_second);
+  copies_.emplace(directory_, handle(), *replica_, options_.copy_bytes_per_second, ring_, log_);
+  background_check_.emplace(handle(), options_.check_bytes_per_second);
 }
 
 uint32_t RealEngine::await_news(uint32_t seen, Time longest) const {
@@ -114,20 +115,20 @@ void RealEngine::tend(const Status& status) {
   if (!has_history()) return;
   keep_log();
   note_features();
-  renew_epoch_if_due();
+  renew_term_if_due();
   copies_.value().tend(status);
 }
 
 void RealEngine::note_lost_link() {
   has_lost_link_ |= confirms_alone() || takes_writes();
-  renew_epoch_if_due();
+  renew_term_if_due();
 }
 
-// A link that keeps failing must not push older epochs out of the history within hours. So after a burst, the next waits.
-void RealEngine::renew_epoch_if_due() {
+// A link that keeps failing must not push older terms out of the history within hours. So after a burst, the next waits.
+void RealEngine::renew_term_if_due() {
   constexpr platform::Nanos interval = 60 * platform::second, burst = 32;
   if (!has_lost_link_ || !has_history() || platform::now() < next_renewal_) return;
-  renew_epoch(pager().log().region());
+  renew_epoch(handle().log().region());
   has_lost_link_ = false;
   next_renewal_ = std::max(next_renewal_, platform::now() - burst * interval) + interval;
 }
@@ -138,7 +139,7 @@ void RealEngine::note_features() {
 }
 
 void RealEngine::keep_log() {
-  const uint64_t bytes = options_.log_keep_bytes.value_or(replica::usual_log_keep_bytes(pager()));
+  const uint64_t bytes = options_.log_keep_bytes.value_or(replica::usual_log_keep_bytes(handle()));
   if (bytes != log_keep_bytes_) replica_->set_log_keep_bytes(bytes);
   log_keep_bytes_ = bytes;
 }
@@ -148,7 +149,7 @@ void RealEngine::note_primary(const std::string& address, uint64_t confirmed_the
 }
 
 bool RealEngine::has_lost_database() const {
-  return replica_ && !pager().files().main().has_its_name();
+  return replica_ && !handle().files().main().has_its_name();
 }
 
 double RealEngine::share_received() const {
@@ -157,17 +158,17 @@ double RealEngine::share_received() const {
 }
 
 // A host may have missed any number of promotions, or have forgotten an earlier cluster. Only a clock can put it after those.
-uint64_t epoch_by_clock() {
+uint64_t term_by_clock() {
   return static_cast<uint64_t>(std::max<int64_t>(platform::file_time_now() / platform::millisecond, 0));
 }
 
-void RealEngine::found(uint64_t epoch, std::string_view host_list) {
+void RealEngine::found(uint64_t term, std::string_view host_list) {
   keep_log();
-  replica_.value().begin_epoch(epoch, replica::Confirming::alone, host_list);
+  replica_.value().begin_term(term, replica::Confirming::alone, host_list);
 }
 
 size_t RealEngine::host_list_bytes_max() const {
-  return pager().body_bytes() - tree::host_list_offset;
+  return handle().body_bytes() - tree::host_list_offset;
 }
 
 void RealEngine::commit_host_list(std::string_view bytes) {
@@ -183,7 +184,7 @@ void RealEngine::settle() {
 void RealEngine::leave() {
   if (!has_history() || (!has_quorum() && !allows_writes()))
     fail(Errc::invalid_argument, path_, "is not the primary; promote it first");
-  remove_quorum_file(pager().files().main());
+  remove_quorum_file(handle().files().main());
   replica_.value().leave();
 }
 
@@ -192,14 +193,14 @@ void RealEngine::check_may_lead() const {
     fail(Errc::invalid_argument, path_, "has no whole copy, so it cannot become the primary");
 }
 
-std::string RealEngine::promote(uint64_t epoch, std::string_view host_list) {
+std::string RealEngine::promote(uint64_t term, std::string_view host_list) {
   check_may_lead();
   const bool was_primary = replica_.value().confirms_alone();
   const replica::Place last = replica_->last();
   receiver().discard();
   receiver_.reset();
   try {
-    replica_->begin_epoch(epoch, replica::Confirming::alone, host_list);
+    replica_->begin_term(term, replica::Confirming::alone, host_list);
   } catch (const Error& error) {
     if (!replica_->confirms_alone()) throw;
     fail(Errc::outcome_unknown, path_,
@@ -247,7 +248,7 @@ Point RealEngine::last() const {
 Point RealEngine::kept() const {
   if (!has_history()) return {};
   const replica::Place kept = replica_->kept();
-  if (kept.number != 0 && kept.epoch != 0) return point_of(kept);
+  if (kept.number != 0 && kept.term != 0) return point_of(kept);
   if (!first_ || first_->number <= kept.number) {
     first_.reset();
     for (const replica::Shipped& commit : replica_->read_commits(kept.number, 1))
@@ -263,9 +264,9 @@ Point RealEngine::lost_end() const {
 // Before a copy replaces an older history, CopyServer checks that by its tag.
 Holds RealEngine::holds(const Point& point) const {
   if (!has_history()) return Holds::no;
-  if (point.number == 0) return Holds::by_epoch;
+  if (point.number == 0) return Holds::by_term;
   const replica::Holds holds = replica_->holds(place_of(point));
-  if (holds == replica::Holds::too_old) return Holds::by_epoch;
+  if (holds == replica::Holds::too_old) return Holds::by_term;
   return holds == replica::Holds::yes ? Holds::yes : Holds::no;
 }
 
@@ -281,7 +282,7 @@ std::vector<Commit> RealEngine::read_commits(uint64_t after, size_t bytes_max) c
 
 void RealEngine::append(std::span<const Commit> commits) {
   if (!has_history()) throw Refused("it sent commits to a host that needs a copy");
-  end_spare();
+  end_fallback();
   std::vector<replica::Shipped> shipped;
   shipped.reserve(commits.size());
   for (const Commit& commit : commits) shipped.push_back({place_of(commit.point), commit.bytes});
@@ -296,7 +297,7 @@ void RealEngine::append(std::span<const Commit> commits) {
 
 void RealEngine::undo_to(uint64_t number) {
   if (!has_quorum()) throw Parted(last());
-  end_spare();
+  end_fallback();
   refusing([&] {
     // What follows that commit differs from a later primary's log, and so was never confirmed.
     const std::optional<replica::Place> goal = replica_.value().place_of(number);
@@ -309,8 +310,8 @@ void RealEngine::confirm(uint64_t number) {
   if (has_history()) replica_->confirm(number);
 }
 
-Point RealEngine::begin_epoch(uint64_t epoch) {
-  return point_of(replica_.value().begin_epoch(epoch, replica::Confirming::by_quorum));
+Point RealEngine::begin_term(uint64_t term) {
+  return point_of(replica_.value().begin_term(term, replica::Confirming::by_quorum));
 }
 
 void RealEngine::allow_writes(bool allowed) {
@@ -335,12 +336,12 @@ replica::CopyReceiver& RealEngine::receiver() const {
   if (receiver_ && receiver_->basis().own.place.number == confirmed) return *receiver_;
   replica::CopyPoint own;
   if (has_history()) {
-    const Pager::LanePtr lane = pager().lane();
+    const Handle::LanePtr lane = handle().lane();
     lane->pin(Start::durable);
     const wharf::Point point = lane->point();
     own = {replica_->place_of(point.number).value_or(replica::Place{.number = point.number}), point.epoch};
   }
-  return receiver_.emplace(directory_, replica_ ? &pager() : nullptr, own);
+  return receiver_.emplace(directory_, replica_ ? &handle() : nullptr, own);
 }
 
 CopyWish RealEngine::copy_wish() const {
@@ -351,7 +352,7 @@ CopyWish RealEngine::copy_wish() const {
 }
 
 void RealEngine::write_copy(const CopyPart& part) {
-  end_spare();
+  end_fallback();
   if (take_part(part) && !replica_) open();
 }
 
@@ -376,7 +377,7 @@ bool RealEngine::take_part(const CopyPart& part) try {
   receiver_.reset();
   if (!replica_ && has_database_at(path_)) throw;
   // The copy would end that log anyway.
-  if (replica_ && error.code() == Errc::no_space) refusing([&] { pager().give_up_kept_log(); });
+  if (replica_ && error.code() == Errc::no_space) refusing([&] { handle().give_up_kept_log(); });
   throw Refused(error.what());
 }
 
@@ -387,8 +388,8 @@ void RealEngine::install_copy() {
   receiver_.reset();
 }
 
-void RealEngine::release_reads(uint64_t ticket) {
-  if (replica_) replica_->release_reads(ticket);
+void RealEngine::release_reads(uint64_t read_index) {
+  if (replica_) replica_->release_reads(read_index);
 }
 
 }  // namespace wharf::cluster

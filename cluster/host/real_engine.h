@@ -1,8 +1,8 @@
 // The protocol's Engine on a real database, or on a name at which the first copy is yet to arrive.
 #pragma once
 
+#include "host/background_check.h"
 #include "host/copy_server.h"
-#include "host/patrol.h"
 #include "replica/copy_receiver.h"
 #include "wharf/wharf.h"
 
@@ -12,9 +12,9 @@ struct EngineOptions {
   bool sets_log_keep = false;              // or else the database goes on keeping as much as it did
   std::optional<uint64_t> log_keep_bytes;  // by default a quarter of the database, from 256 MiB to 8 GiB
   uint64_t copy_bytes_per_second = 0;      // 0 is no limit
-  uint64_t check_bytes_per_second = 0;     // see Patrol
+  uint64_t check_bytes_per_second = 0;     // see BackgroundCheck
   Options handle;                          // for the database
-  bool is_spare = false;                   // see Replica
+  bool is_fallback = false;                // see Replica
 };
 
 // An Error that a peer's message meets becomes Refused, so that the link is closed and the work tried again.
@@ -26,8 +26,8 @@ class RealEngine final : public Engine {
   // A thread calls `ring` whenever a part of a copy is ready, from now until `stop_ringing`.
   void start_ringing(std::function<void()> ring, CopyServer::Log log);
   void stop_ringing() { copies_.reset(); }
-  // It is called by `end_spare`, and each time before the database takes anything from another host.
-  void end_spare_by(std::function<void()> call) { end_spare_ = std::move(call); }
+  // It is called by `end_fallback`, and each time before the database takes anything from another host.
+  void end_fallback_by(std::function<void()> call) { end_fallback_ = std::move(call); }
   void give_rights_by(replica::GiveRights call) { give_rights_ = std::move(call); }
   // As Replica::await_news. Any thread may call it, once there is a database.
   uint32_t await_news(uint32_t seen, Time longest) const;
@@ -42,29 +42,31 @@ class RealEngine final : public Engine {
   // From now on nothing at this name answers by itself, even if older files are put there. Throws Error or Refused.
   void join_quorum(const std::string& database_id);
   bool mark_machine() const;  // as write_outer_marks
-  void mark_epoch();          // that of the confirmed commit, as write_epoch_marks
+  void mark_term();           // that of the confirmed commit, as write_epoch_marks
 
   bool has_quorum() const { return has_quorum_; }
   bool has_database() const { return replica_.has_value(); }
   bool has_history() const { return replica_ && !replica_->is_copying(); }  // half of a copy is none
-  Pager& pager() const;
+  Handle& handle() const;
   bool has_lost_database() const;                                  // since its file was moved or deleted
   const std::string& database_id() const { return database_id_; }  // empty if it has none
   double share_sent_to(const Name& standby) const { return copies_.value().share_sent_to(standby); }
   double share_received() const;
-  std::vector<PageId> damaged_pages() { return patrol_ ? patrol_->damaged() : std::vector<PageId>(); }
+  std::vector<PageId> damaged_pages() {
+    return background_check_ ? background_check_->damaged() : std::vector<PageId>();
+  }
 
   // The operator's changes, for a cluster whose standbys may lag. They throw Error, and any text is for the operator.
-  void found(uint64_t epoch, std::string_view host_list);
+  void found(uint64_t term, std::string_view host_list);
   void leave();
   void check_may_lead() const;
   void settle();  // syncs and confirms all that a standby has
-  std::string promote(uint64_t epoch, std::string_view host_list);
+  std::string promote(uint64_t term, std::string_view host_list);
   // Stops the writers for good. The protocol goes on leading until `stop_leading`, so that it can send the last commits.
   void stop_writers();
   uint64_t stream_end() const { return replica_.value().last().number; }
   void stop_leading() { is_draining_ = false; }
-  // The first durably holds the writers of a primary, which leads on as after `stop_writers`. The second takes that back, in the same epoch.
+  // The first durably holds the writers of a primary, which leads on as after `stop_writers`. The second takes that back, in the same term.
   void suspend();
   void resume() { replica_.value().confirm_alone_again(); }
   bool confirms_alone() const { return replica_ && replica_->confirms_alone(); }
@@ -85,32 +87,32 @@ class RealEngine final : public Engine {
   void append(std::span<const Commit> commits) override;
   void undo_to(uint64_t number) override;
   void confirm(uint64_t number) override;
-  Point begin_epoch(uint64_t epoch) override;
+  Point begin_term(uint64_t term) override;
   void allow_writes(bool allowed) override;
   bool allows_writes() const override { return is_draining_ || (replica_ && replica_->confirms_alone()); }
   void hold_writes() override { replica_.value().hold_writes(); }
   void note_lost_link() override;
   bool takes_writes() const override { return replica_ && replica_->takes_writes(); }
   bool may_be_replaced() const override;
-  void end_spare() override { end_spare_(); }
+  void end_fallback() override { end_fallback_(); }
   std::optional<CopyPart> read_copy(const Name& standby, const CopyWish& wish, size_t bytes_max) override;
   std::optional<CopyPart> read_copy_ahead(const Name& standby) override;
   void abandon_copy(const Name& standby) override;
   CopyWish copy_wish() const override;
   void write_copy(const CopyPart& part) override;
   std::vector<PageId> take_damage_report() override {
-    return patrol_ ? patrol_->take_report() : std::vector<PageId>();
+    return background_check_ ? background_check_->take_report() : std::vector<PageId>();
   }
-  void resend_pages(std::span<const PageId> pages) override { patrol_.value().resend(pages); }
-  uint64_t read_ticket() const override { return replica_ ? replica_->read_ticket() : 0; }
-  void release_reads(uint64_t ticket) override;
+  void resend_pages(std::span<const PageId> pages) override { background_check_.value().resend(pages); }
+  uint64_t read_index() const override { return replica_ ? replica_->read_index() : 0; }
+  void release_reads(uint64_t read_index) override;
 
  private:
   void open();
   bool has_outlived_quorum() const;
   void note_features();
   void keep_log();
-  void renew_epoch_if_due();
+  void renew_term_if_due();
   replica::CopyReceiver& receiver() const;
   bool take_part(const CopyPart& part);
   void install_copy();
@@ -122,23 +124,23 @@ class RealEngine final : public Engine {
   std::optional<Database> database_;
   mutable std::optional<replica::Replica> replica_;
   std::optional<CopyServer> copies_;
-  std::optional<Patrol> patrol_;
+  std::optional<BackgroundCheck> background_check_;
   mutable std::optional<replica::CopyReceiver> receiver_;  // made when it is first needed
-  mutable std::optional<Point> first_;  // the log's first commit, while the log reaches back before any epoch
+  mutable std::optional<Point> first_;  // the log's first commit, while the log reaches back before any term
   std::string database_id_;
   std::optional<uint64_t> log_keep_bytes_;
   bool has_quorum_ = false;
   bool is_draining_ = false;
-  bool has_lost_link_ = false;  // as a primary, since it last began an epoch for that
+  bool has_lost_link_ = false;  // as a primary, since it last began a term for that
   platform::Nanos next_renewal_ = INT64_MIN;
-  std::function<void()> end_spare_ = [] {};
+  std::function<void()> end_fallback_ = [] {};
   replica::GiveRights give_rights_;
   std::function<void()> ring_;
   CopyServer::Log log_;
 };
 
-// The least that an epoch may be, if the operator begins it now.
-uint64_t epoch_by_clock();
+// The least that a term may be, if the operator begins it now.
+uint64_t term_by_clock();
 
 // What two hosts must share to use each other's pages and commits.
 std::string page_format();

@@ -113,7 +113,7 @@ std::string as_text(const HostReport& report) {
   line("database", report.database.empty() ? "not yet copied"
                                            : fmt::format("{}, at commit {}", report.database, report.commit));
   if (!report.database.empty())
-    line("stored", fmt::format("epoch {}, commit {}", report.epoch, report.stored));
+    line("stored", fmt::format("epoch {}, commit {}", report.term, report.stored));
   if (!report.voters.empty()) line("voters", fmt::format("{}", fmt::join(report.voters, ", ")));
   if (!report.primary.name.empty())
     line("primary", fmt::format("{} at {}", report.primary.name, report.primary.address));
@@ -134,7 +134,7 @@ std::string as_json(const HostReport& report) {
                   {"relay", report.relay},
                   {"quorum", report.quorum},
                   {"voters", report.voters},
-                  {"epoch", report.epoch},
+                  {"epoch", report.term},
                   {"commit", report.commit},
                   {"stored", report.stored},
                   {"primary", report.role == "primary" ? Json() : standby_json(report.primary)},
@@ -170,7 +170,7 @@ std::string as_prometheus(const HostReport& report) {
   metrics.add_alone("problems", "How many problems `wharf cluster status` lists", report.problems.size());
   metrics.add_alone("voters", "How many hosts count in a quorum; 0 if standbys may lag",
                     report.voters.size());
-  metrics.add_alone("epoch", "Rises with each change of primary", report.epoch);
+  metrics.add_alone("epoch", "Rises with each change of primary", report.term);
   metrics.add_alone("commit", "The number of the last commit that readers see", report.commit);
 
   std::vector<StandbyReport> standbys = report.standbys;

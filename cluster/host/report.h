@@ -27,10 +27,10 @@ struct HostReport {
   std::string relay;    // running, silent or stopped
   bool quorum = false;  // commits wait for one, and etcd elects the primary
   std::vector<Name> voters;
-  uint64_t epoch = 0;
+  uint64_t term = 0;
   uint64_t commit = 0;
   uint64_t stored =
-      0;  // the last commit in its log, which is of that epoch. Another host may have confirmed it
+      0;  // the last commit in its log, which is of that term. Another host may have confirmed it
   StandbyReport primary;  // a standby's: the primary's name and address, and this host's state and lag
   std::vector<StandbyReport> standbys;  // a primary's
   std::vector<std::string> problems;

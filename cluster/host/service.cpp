@@ -29,34 +29,34 @@ RelayOptions options_for_database(RelayOptions options, const std::string& datab
 }
 
 // None if another process has it.
-std::optional<Home> try_lock_home(const ServiceOptions& options) {
+std::optional<StateDirectory> try_lock_state_dir(const ServiceOptions& options) {
   const std::string path = options.database;
-  Home home(options.database);
+  StateDirectory state_dir(options.database);
   std::string rejoins;  // the id of a database whose whole folder is from before its cluster
-  const bool knows_etcd = !options.relay.etcd.endpoints.empty() || Enrolment::read(home);
+  const bool knows_etcd = !options.relay.etcd.endpoints.empty() || Enrolment::read(state_dir);
   if (has_database_at(options.database)) {
     const Glance glance = glance_at(options.database);
     if (!glance.is_member && finds_quorum(options_for_database(options.relay, glance.database))) {
       rejoins = glance.database;
-    } else if (glance_at_member(options.database).by_quorum && !knows_etcd && options.relay.join.empty()) {
+    } else if (glance_at_peer(options.database).by_quorum && !knows_etcd && options.relay.join.empty()) {
       throw Refused(path + " is in a cluster whose primary etcd elects; give --etcd or --join");
     }
   } else if (options.relay.join.empty()) {
     throw Error(Errc::not_found,
                 path + ": there is no such database; to copy it from its primary, give --join");
   }
-  if (!home.try_lock()) return std::nullopt;
-  if (!rejoins.empty()) RealEngine(home.database(), home.directory()).join_quorum(rejoins);
-  return home;
+  if (!state_dir.try_lock()) return std::nullopt;
+  if (!rejoins.empty()) RealEngine(state_dir.database(), state_dir.directory()).join_quorum(rejoins);
+  return state_dir;
 }
 
-// A command takes the relay's place while it works, and has no desk.
-Home locked_home(const ServiceOptions& options) {
+// A command takes the relay's place while it works, and has no admin socket.
+StateDirectory locked_state_dir(const ServiceOptions& options) {
   const Time deadline = steady_now() + command_patience;
   for (bool is_first = true;; is_first = false) {
-    if (std::optional<Home> home = try_lock_home(options)) return std::move(*home);
-    if (ask_relay(Home(options.database), order::status, Time()).has_relay || steady_now() > deadline ||
-        options.engine.handle.interrupted())
+    if (std::optional<StateDirectory> state_dir = try_lock_state_dir(options)) return std::move(*state_dir);
+    if (ask_relay(StateDirectory(options.database), order::status, Time()).has_relay ||
+        steady_now() > deadline || options.engine.handle.interrupted())
       fail(Errc::busy, options.database.string(), "already has a relay, or a command is at work on it");
     if (is_first) options.relay.log("the relay waits for a command that is at work on the database");
     std::this_thread::sleep_for(watch_nap);
@@ -65,8 +65,8 @@ Home locked_home(const ServiceOptions& options) {
 
 // Where etcd says that the host of this name is, if that is not here.
 std::optional<std::string> other_address(const Record& record, const RelayOptions& own) {
-  const auto listed = record.members.find(own.name);
-  if (listed == record.members.end() || listed->second.address == own.address) return std::nullopt;
+  const auto listed = record.peers.find(own.name);
+  if (listed == record.peers.end() || listed->second.address == own.address) return std::nullopt;
   return listed->second.address;
 }
 
@@ -91,23 +91,23 @@ Settings settings_for(Time silence, bool has_etcd) {
 
 Service::Service(ServiceOptions options)
     : options_(std::move(options)),
-      home_(locked_home(options_)),
-      engine_(home_.database(), home_.directory(), options_.engine),
-      lagging_(engine_, home_.record(),
+      state_dir_(locked_state_dir(options_)),
+      engine_(state_dir_.database(), state_dir_.directory(), options_.engine),
+      lagging_(engine_, state_dir_.record(),
                {options_.relay.name, options_.relay.address, options_.relay.join,
                 settings_for(options_.silence, false)},
                [this](const std::string& line) { options_.relay.log(printable(line)); }),
       relay_(relay_options(options_, engine_), engine_),
-      desk_(home_),
+      admin_socket_(state_dir_),
       observer_(lagging_, engine_, relay_),
-      spare_(home_.database()) {
+      fallback_(state_dir_.database()) {
   relay_.report_to(lagging_);
   put_up_with([&] { claim_name(); });
   put_up_with([&] { tend_rights(); });
   engine_.give_rights_by([this](const std::string& path) { give_peers_rights(path, relay_.conditions()); });
-  engine_.end_spare_by([this] { spare_.end(); });
+  engine_.end_fallback_by([this] { fallback_.end(); });
   EtcdOptions& etcd = options_.relay.etcd;
-  const std::optional<Enrolment> saved = Enrolment::read(home_);
+  const std::optional<Enrolment> saved = Enrolment::read(state_dir_);
   if (saved && etcd.endpoints.empty()) etcd.endpoints = saved->etcd.endpoints;
   if (saved && etcd.authority_file.empty()) etcd.authority_file = saved->etcd.authority_file;
   if (saved && etcd.certificate_file.empty()) {
@@ -117,23 +117,24 @@ Service::Service(ServiceOptions options)
   if (etcd.endpoints.empty()) {
     if (!engine_.has_quorum()) lagging_.stop_seeking_quorum();
   } else if (saved || engine_.has_quorum()) {
-    const uint64_t epoch = engine_.last().epoch;
-    if (engine_.allows_writes() && home_.record().get().suspended_epoch != epoch)  // `init` was cut short
-      home_.record().change([&](HostRecord& record) { record.founder_epoch = epoch; });
+    const uint64_t term = engine_.last().term;
+    if (engine_.allows_writes() && state_dir_.record().get().suspended_term != term)  // `init` was cut short
+      state_dir_.record().change([&](HostRecord& record) { record.founder_term = term; });
     take_up_etcd(etcd.endpoints, engine_.database_id());
   } else {
     founder_.emplace(engine_, options_for_database(options_.relay, {}), options_.duty);
     lagging_.seek_quorum();
     relay_.step();  // so that its first greeting has its role
   }
-  if (engine_.has_quorum()) relay_.await_etcd();  // of which a member tells it, if its home was lost
+  if (engine_.has_quorum())
+    relay_.await_etcd();  // of which a member tells it, if its state directory was lost
   engine_.start_ringing([this] { relay_.ring(); }, [this](const std::string& line) { relay_.log(line); });
   put_up_with([&] { tend_lagging(steady_now()); });
 }
 
 void Service::claim_name() {
   if (has_claimed_name_) return;
-  home_.claim_name(options_.relay.name, options_.relay.address);
+  state_dir_.claim_name(options_.relay.name, options_.relay.address);
   has_claimed_name_ = true;
 }
 
@@ -141,7 +142,7 @@ void Service::take_up_etcd(const std::vector<std::string>& endpoints, const std:
   Enrolment enrolment{options_.relay.etcd, database, options_.relay.name, options_.relay.address};
   if (enrolment.etcd.endpoints.empty()) enrolment.etcd.endpoints = endpoints;
   enrolment.client();  // which checks them
-  home_.record().change([&](HostRecord& record) { enrolment.put_in(record); });
+  state_dir_.record().change([&](HostRecord& record) { enrolment.put_in(record); });
   if (!database.empty()) engine_.join_quorum(database);
   enrolment_ = std::move(enrolment);
   founder_.reset();
@@ -164,11 +165,11 @@ void Service::enrol_if_due(Time now) {
     if (other && finds_twin(options_for_database(options_.relay, enrolment_->database), *other))
       throw Refused(concat("the relay at ", *other, " already has the name '", options_.relay.name,
                            "'; stop that, or use --name"));
-  } else if (home_.record().get().founder_epoch == engine_.last().epoch) {
+  } else if (state_dir_.record().get().founder_term == engine_.last().term) {
     check_no_peer_has_a_quorum(options_for_database(options_.relay, enrolment_->database));
   }
-  enrol(home_, *enrolment_, options_.duty, engine_.last());
-  remove_epoch_marks(home_.database().string(), nullptr);  // they may be an earlier quorum's
+  enrol(state_dir_, *enrolment_, options_.duty, engine_.last());
+  remove_epoch_marks(state_dir_.database().string(), nullptr);  // they may be an earlier quorum's
   relay_.use_etcd(enrolment_->etcd, settings_for(options_.silence, true));
   last_trouble_.clear();
 }
@@ -193,10 +194,10 @@ void Service::join_a_rivals_quorum() {
 }
 
 void Service::tend_rights() {
-  const Readers readers = engine_.has_database() ? readers_of(home_.database()) : Readers();
+  const Readers readers = engine_.has_database() ? readers_of(state_dir_.database()) : Readers();
   mode_ = readers.mode;
   relay_.share(observer_.condition(mode_, probe_.failure()));
-  desk_.open_to(readers);
+  admin_socket_.open_to(readers);
 }
 
 bool Service::unmark_if_removed() {
@@ -204,7 +205,7 @@ bool Service::unmark_if_removed() {
   Enrolment hasty = *enrolment_;
   hasty.etcd.timeout = std::chrono::seconds(1);
   if (!was_removed(hasty)) return false;
-  remove_outer_marks(home_.database().string(), &engine_.pager().files().main());
+  remove_outer_marks(state_dir_.database().string(), &engine_.handle().files().main());
   return true;
 }
 
@@ -213,7 +214,7 @@ void Service::tend_marks(Time now) {
   if (!engine_.has_database()) return;
   const Record* record = relay_.record();
   const bool is_unlisted =
-      record == nullptr || (!record->members.empty() && !record->members.contains(options_.relay.name));
+      record == nullptr || (!record->peers.empty() && !record->peers.contains(options_.relay.name));
   if (is_unlisted && unmark_if_removed()) return;
   if (now < mark_at_) return;
   const bool is_first = std::exchange(mark_at_, now + mark_gap) == Time();
@@ -224,13 +225,13 @@ void Service::tend_marks(Time now) {
         "/var/lib/wharf");
 }
 
-void Service::mark_epoch_once() {
+void Service::mark_term_once() {
   const Record* record = relay_.record();
-  if (has_marked_epoch_ || record == nullptr || record->opener.empty() ||
-      !record->members.contains(options_.relay.name) || engine_.confirmed().epoch != record->opened.epoch)
+  if (has_marked_term_ || record == nullptr || record->opener.empty() ||
+      !record->peers.contains(options_.relay.name) || engine_.confirmed().term != record->opened.term)
     return;
-  has_marked_epoch_ = true;
-  engine_.mark_epoch();
+  has_marked_term_ = true;
+  engine_.mark_term();
 }
 
 void Service::run() {
@@ -254,11 +255,11 @@ void Service::run() {
     put_up_with([&] { observer_.look(now); });
     put_up_with([&] { tend_capacity(engine_, relay_); });
     put_up_with([&] { relay_.share(observer_.condition(mode_, probe_.failure())); });
-    put_up_with([&] { desk_.serve(std::bind_front(&Service::answer, this), now); });
+    put_up_with([&] { admin_socket_.serve(std::bind_front(&Service::answer, this), now); });
     put_up_with([&] { enrol_if_due(now); });
     put_up_with([&] { join_a_rivals_quorum(); });
-    put_up_with([&] { mark_epoch_once(); });
-    put_up_with([&] { spare_.tend(relay_, now); });
+    put_up_with([&] { mark_term_once(); });
+    put_up_with([&] { fallback_.tend(relay_, now); });
     // Otherwise the two would keep ending each other's sessions.
     if (const auto other =
             relay_.record() != nullptr ? other_address(*relay_.record(), options_.relay) : std::nullopt)
@@ -267,7 +268,7 @@ void Service::run() {
     if (now < tend_at) continue;
     tend_at = now + tend_gap;
     if (engine_.has_lost_database())
-      throw Error(Errc::io, home_.database().string() + ": was moved or deleted, so its relay stops");
+      throw Error(Errc::io, state_dir_.database().string() + ": was moved or deleted, so its relay stops");
     put_up_with([&] { engine_.tend(relay_.node().status()); });
     put_up_with([&] { claim_name(); });
     put_up_with([&] { tend_marks(now); });
@@ -319,7 +320,7 @@ HostReport Service::report() {
     report.problems.push_back(last_trouble_);
   if (engine_.has_quorum() && !enrolment_) {
     const auto complain = [&] {
-      fail_in_quorums_place(Errc::busy, home_.database().string(), "has found no other");
+      fail_in_quorums_place(Errc::busy, state_dir_.database().string(), "has found no other");
     };
     report.problems.push_back(printable(caught(complain, Errc::busy).value().what()));
   }

@@ -1,13 +1,13 @@
-// wharf-relay: a database, its Relay and its Desk, in one loop. A second thread sleeps on the engine's bell.
+// wharf-relay: a database, its Relay and its AdminSocket, in one loop. A second thread sleeps on the engine's bell.
 #pragma once
 
-#include "host/desk.h"
+#include "host/admin_socket.h"
 #include "host/disk_probe.h"
 #include "host/enrolment.h"
+#include "host/fallback_process.h"
 #include "host/lagging_host.h"
 #include "host/observer.h"
 #include "host/quorum_founder.h"
-#include "host/spare_process.h"
 
 namespace wharf::cluster {
 
@@ -41,7 +41,7 @@ class Service {
   void claim_name();
   void tend_rights();
   bool unmark_if_removed();
-  void mark_epoch_once();
+  void mark_term_once();
   void tend_marks(Time now);
   std::string answer(const std::string& request, bool is_trusted);
   HostReport report();
@@ -51,15 +51,15 @@ class Service {
   void put_up_with(const std::function<void()>& work);
 
   ServiceOptions options_;
-  Home home_;
+  StateDirectory state_dir_;
   std::optional<Enrolment> enrolment_;  // if etcd elects the primary
   RealEngine engine_;
   LaggingHost lagging_;  // until the host is in a quorum
   Relay relay_;
-  Desk desk_;
+  AdminSocket admin_socket_;
   Observer observer_;
-  SpareProcess spare_;
-  DiskProbe probe_{home_};
+  FallbackProcess fallback_;
+  DiskProbe probe_{state_dir_};
   std::optional<QuorumFounder> founder_;  // if the relay was given etcd, until the host is in a quorum
   uint32_t mode_ = 0;                     // as in Condition
   std::mutex mutex_;                      // for all of this object, while `run` runs
@@ -68,7 +68,7 @@ class Service {
   Time enrol_at_{};
   bool has_forked_elsewhere_ = false;  // as etcd says
   Time mark_at_{};
-  bool has_marked_epoch_ = false;
+  bool has_marked_term_ = false;
   std::string last_trouble_;
   Time trouble_at_{};
 };

@@ -14,7 +14,7 @@
 #include "commit/write_gate.h"
 #include "files/overwriting.h"
 #include "host/glance.h"
-#include "host/home.h"
+#include "host/state_directory.h"
 #include "net/relay.h"
 #include "platform/output.h"
 #include "wharf/wharf.h"
@@ -87,7 +87,7 @@ class Program {
 
   ~Program() {
     kill(-id_, SIGTERM);
-    for (const Time deadline = steady_now() + ending_grace; has_members();
+    for (const Time deadline = steady_now() + ending_grace; has_peers();
          std::this_thread::sleep_for(look_gap)) {
       if (steady_now() < deadline) continue;
       kill(-id_, SIGKILL);
@@ -106,7 +106,7 @@ class Program {
 
  private:
   // The group's id is given to no stranger while it has any.
-  bool has_members() const {
+  bool has_peers() const {
     while (waitpid(-id_, nullptr, WNOHANG) > 0) continue;
     return kill(-id_, 0) == 0;
   }
@@ -127,7 +127,7 @@ class Witness {
   }
 
   bool sees_quorum(Database& database) {
-    const bool is_onlooker = Database::State::engine_behind(database).pager().files().lookout() != nullptr;
+    const bool is_onlooker = Database::State::engine_behind(database).handle().files().lookout() != nullptr;
     if (steady_now() < proven_until_ || is_onlooker || !database.role().by_quorum) return true;
     asked_at_ = steady_now();
     const std::optional<Error> error = caught([&] { (void)database.snapshot(Freshness::latest()); },
@@ -151,12 +151,12 @@ class Witness {
 // The program's status. None once it is stopping, or the path no longer leads to the handle's database.
 std::optional<int> run_on(const std::filesystem::path& path, Database database, Witness& witness,
                           std::vector<std::string>& words, const std::function<bool()>& is_stopping) {
-  const Pager& pager = Database::State::engine_behind(database).pager();
+  const Handle& handle = Database::State::engine_behind(database).handle();
   const auto is_current = [&] {
     bool is_there = false;
     return !witness.is_handle_dead() && succeeds([&] {
-      refuse_if_overwritten(pager.log().region());
-      is_there = is_name_of(platform::resolve_path(path.string()), pager.files().main()) == true;
+      refuse_if_overwritten(handle.log().region());
+      is_there = is_name_of(platform::resolve_path(path.string()), handle.files().main()) == true;
     }) && is_there;
   };
   const auto leads = [&] {
@@ -164,7 +164,7 @@ std::optional<int> run_on(const std::filesystem::path& path, Database database, 
   };
   // A primary that waits for a second voter holds its writers, but has not been replaced.
   const auto holds = [&] {
-    const WriteGate gate(Database::State::engine_behind(database).pager().log());
+    const WriteGate gate(Database::State::engine_behind(database).handle().log());
     return is_current() && gate.is_held() && witness.sees_quorum(database);
   };
   while (!is_stopping() && is_current()) {
@@ -200,7 +200,8 @@ int run_while_primary(const std::filesystem::path& path, std::vector<std::string
   std::signal(SIGCHLD, SIG_DFL);  // or the kernel would reap it
   for (bool is_first = true;; is_first = false) {
     const auto awaits_copy = [&] {
-      if (is_first) return !has_database_at(path) && std::filesystem::exists(Home(path).directory());
+      if (is_first)
+        return !has_database_at(path) && std::filesystem::exists(StateDirectory(path).directory());
       return !std::filesystem::exists(path) || !has_database_at(path);
     };
     while (awaits_copy() && !is_stopping()) std::this_thread::sleep_for(look_gap);

@@ -85,7 +85,7 @@ EtcdAnswer parse_answer(const Json& json, const std::string& key) {
     return {.failure = "etcd has no record " + key + "; the cluster has not been founded there",
             .is_absent = true};
   if (const std::optional<StoredRecord> removals = record_in(responses.at(reads_at + 1))) {
-    for (const auto& [name, member] : removals->record.members) {
+    for (const auto& [name, member] : removals->record.peers) {
       if (!removals->record.voters.contains(name)) stored->record.removed.insert(name);
     }
   }
@@ -268,9 +268,9 @@ EtcdAnswer Etcd::trust(const Route& route, const Reply& reply) {
   cluster_ = reply.cluster;
   const auto& [record, revision] = reply.answer.stored.value();
   revision_ = revision;
-  needs_survey_ = record.epoch < epoch_max_ || record.sessions < sessions_max_;
-  epoch_max_ = std::max(epoch_max_, record.epoch);
-  sessions_max_ = std::max(sessions_max_, record.sessions);
+  needs_survey_ = record.term < term_max_ || record.runs < runs_max_;
+  term_max_ = std::max(term_max_, record.term);
+  runs_max_ = std::max(runs_max_, record.runs);
   if (std::exchange(tests_room_, false)) test_room_at_ = Clock::now() + room_test_gap;
   EtcdAnswer answer = reply.answer;
   const Passage& next = reply.passage;
@@ -302,7 +302,7 @@ std::optional<EtcdAnswer> Etcd::conclude(Survey& survey) {
     const EtcdAnswer& answer = each.second.answer;
     const StoredRecord stored = answer.stored.value_or(StoredRecord());
     return std::tuple(answer.stored.has_value(), answer.is_absent, sizes[each.second.cluster],
-                      stored.record.epoch, stored.record.sessions, stored.revision);
+                      stored.record.term, stored.record.runs, stored.revision);
   });
   survey_at_ = most_agree ? Clock::time_point::max() : Clock::now() + survey_gap;
   if (best.answer.stored) return trust(route, best);

@@ -122,8 +122,8 @@ class Etcd {
   std::string cluster_;         // of the last record that was trusted
   uint64_t revision_ = 0;       // likewise
   Passage passage_;             // likewise, unless a request has failed since
-  uint64_t epoch_max_ = 0;      // of all those records
-  uint64_t sessions_max_ = 0;
+  uint64_t term_max_ = 0;       // of all those records
+  uint64_t runs_max_ = 0;
   bool needs_survey_ = false;
   Clock::time_point survey_at_ = Clock::time_point::max();
   bool tests_room_ = false;  // the request fails if etcd could store no change

@@ -22,24 +22,24 @@ template <class Value>
 auto fields(Value& v) {
   if constexpr (Is<Value, Greeting>)
     return std::tie(v.version, v.database, v.page_format, v.from, v.to, v.address, v.standing, v.etcd,
-                    v.has_primary, v.last_epoch, v.message_kinds);
-  if constexpr (Is<Value, Standing>) return std::tie(v.leads, v.is_open, v.is_sure, v.epoch, v.number);
-  if constexpr (Is<Value, Point>) return std::tie(v.epoch, v.number, v.digest);
+                    v.has_primary, v.last_term, v.message_kinds);
+  if constexpr (Is<Value, Standing>) return std::tie(v.leads, v.is_open, v.is_sure, v.term, v.number);
+  if constexpr (Is<Value, Point>) return std::tie(v.term, v.number, v.digest);
   if constexpr (Is<Value, Commit>) return std::tie(v.point, v.bytes);
   if constexpr (Is<Value, CopyCursor>) return std::tie(v.point, v.offset);
   if constexpr (Is<Value, CopyWish>) return std::tie(v.at, v.basis);
   if constexpr (Is<Value, CopyPart>) return std::tie(v.at, v.bytes, v.is_last);
   if constexpr (Is<Value, Stance>)
-    return std::tie(v.session, v.promise, v.restless, v.is_empty, v.lapsed, v.resumed);
+    return std::tie(v.run, v.promise, v.restless, v.is_empty, v.lapsed, v.resumed);
   if constexpr (Is<Value, Pulse>) return std::tie(v.beat, v.echo, v.wants_echo, v.stance);
   if constexpr (Is<Value, Append>)
-    return std::tie(v.epoch, v.round, v.after, v.commits, v.kept, v.confirmed, v.last, v.read_ticket,
+    return std::tie(v.term, v.round, v.after, v.commits, v.kept, v.confirmed, v.last, v.read_index,
                     v.is_awaited);
-  if constexpr (Is<Value, Ack>) return std::tie(v.epoch, v.round, v.matched, v.synced, v.read_ticket, v.sure);
-  if constexpr (Is<Value, WantCopy>) return std::tie(v.epoch, v.wish);
-  if constexpr (Is<Value, Copy>) return std::tie(v.epoch, v.part);
-  if constexpr (Is<Value, Voter>) return std::tie(v.name, v.address, v.session);
-  if constexpr (Is<Value, Commission>) return std::tie(v.session, v.first, v.voters, v.proven, v.awaited);
+  if constexpr (Is<Value, Ack>) return std::tie(v.term, v.round, v.matched, v.synced, v.read_index, v.sure);
+  if constexpr (Is<Value, WantCopy>) return std::tie(v.term, v.wish);
+  if constexpr (Is<Value, Copy>) return std::tie(v.term, v.part);
+  if constexpr (Is<Value, Voter>) return std::tie(v.name, v.address, v.run);
+  if constexpr (Is<Value, Commission>) return std::tie(v.run, v.first, v.voters, v.proven, v.awaited);
   if constexpr (Is<Value, Condition>) return std::tie(v.mode, v.disk_fails, v.weaknesses);
   if constexpr (Is<Value, Capacity>) return std::tie(v.pages);
   if constexpr (Is<Value, Ping>) return std::tie(v.beat, v.echo, v.is_busy);

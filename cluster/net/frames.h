@@ -32,7 +32,7 @@ struct Greeting {
   Standing standing{};       // all zeros if etcd elects the primary
   std::string etcd;          // its URLs, with commas between them, if that elects the primary instead
   bool has_primary = false;  // it leads a quorum, or has lately heard the primary that it follows
-  uint64_t last_epoch = 0;   // of its log; 0 if it has none
+  uint64_t last_term = 0;    // of its log; 0 if it has none
   uint64_t message_kinds = std::variant_size_v<Message>;
 
   bool operator==(const Greeting&) const = default;

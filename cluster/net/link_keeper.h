@@ -1,5 +1,5 @@
 // Keeps a relay's links open while its loop is at work on something slow: installing a copy, a long undo, an append that waits
-// for room in the log, or any sync. A link that closed meanwhile could cost both its ends their sessions.
+// for room in the log, or any sync. A link that closed meanwhile could cost both its ends their runs.
 //
 // So no link depends on that loop. Whenever the loop has left a connection alone for a heartbeat, a thread exchanges Pings on it,
 // and queues whatever else arrives. It never touches the engine or the state machine, which learns of those round trips afterwards.

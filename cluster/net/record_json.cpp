@@ -5,11 +5,52 @@
 namespace wharf::cluster {
 
 NLOHMANN_JSON_SERIALIZE_ENUM(Duty, {{Duty::vote, "vote"}, {Duty::follow, "follow"}, {Duty::leave, "leave"}})
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Point, epoch, number, digest)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, address, duty, session, vouched)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Report, last, sure, lost_end)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Record, members, sessions, opened, opener, voters, epoch, reports, primary,
-                                   next_voters, preferred, removed)
+
+// Calls `field` with each stored name and its value. The names are part of the record's format.
+void for_each_field(Point& point, const auto& field) {
+  field("epoch", point.term);
+  field("number", point.number);
+  field("digest", point.digest);
+}
+
+void for_each_field(Peer& peer, const auto& field) {
+  field("address", peer.address);
+  field("duty", peer.duty);
+  field("session", peer.run);
+  field("vouched", peer.vouched);
+}
+
+void for_each_field(Report& report, const auto& field) {
+  field("last", report.last);
+  field("sure", report.sure);
+  field("lost_end", report.lost_end);
+}
+
+void for_each_field(Record& record, const auto& field) {
+  field("members", record.peers);
+  field("sessions", record.runs);
+  field("opened", record.opened);
+  field("opener", record.opener);
+  field("voters", record.voters);
+  field("epoch", record.term);
+  field("reports", record.reports);
+  field("primary", record.primary);
+  field("next_voters", record.next_voters);
+  field("preferred", record.preferred);
+  field("removed", record.removed);
+}
+
+template <class Type>
+concept Stored = std::same_as<Type, Point> || std::same_as<Type, Peer> || std::same_as<Type, Report> ||
+    std::same_as<Type, Record>;
+
+void to_json(nlohmann::json& json, Stored auto stored) {
+  for_each_field(stored, [&](const char* name, const auto& value) { json[name] = value; });
+}
+
+void from_json(const nlohmann::json& json, Stored auto& stored) {
+  for_each_field(stored, [&](const char* name, auto& value) { json.at(name).get_to(value); });
+}
 
 namespace {
 
@@ -24,13 +65,13 @@ bool admit_whole_numbers(int /*depth*/, nlohmann::json::parse_event_t /*event*/,
 }
 
 nlohmann::json json_of(const Record& record) {
-  const auto is_member = [&](const Name& name) { return record.members.contains(name); };
+  const auto is_member = [&](const Name& name) { return record.peers.contains(name); };
   const auto is_from_voter = [&](const auto& report) { return record.voters.contains(report.first); };
   for (const Names* voters : {&record.voters, &record.next_voters}) {
     if (voters->empty() || !std::ranges::all_of(*voters, is_member))
       throw Refused("the cluster's record is damaged: it has no voters, or one that is not a member");
   }
-  if (!std::ranges::all_of(record.reports, is_from_voter) || record.epoch < record.opened.epoch ||
+  if (!std::ranges::all_of(record.reports, is_from_voter) || record.term < record.opened.term ||
       (!record.primary.empty() && !record.next_voters.contains(record.primary)))
     throw Refused("the cluster's record is damaged: its election is impossible");
   nlohmann::json json = record;

@@ -63,7 +63,7 @@ Relay::Relay(RelayOptions options, Engine& engine, Descriptor to_relay)
       tls_(read_key_file(options_.key_file)),
       bell_(make_bell()) {
   std::signal(SIGPIPE, SIG_IGN);
-  participant_ = &spare_.emplace(host_of(options_.name), options_.settings, engine);
+  participant_ = &fallback_.emplace(host_of(options_.name), options_.settings, engine);
   add_link(std::move(to_relay), {}, {});
 }
 
@@ -134,8 +134,8 @@ std::map<Name, Condition> Relay::conditions() const {
   return found;
 }
 
-void Relay::link_to_spare(Descriptor socket) {
-  add_link(std::move(socket), spare_of(options_.name), {});
+void Relay::link_to_fallback(Descriptor socket) {
+  add_link(std::move(socket), fallback_of(options_.name), {});
   attempt(links_.back(), [&] { read(links_.back()); });  // which begins the handshake
 }
 
@@ -210,17 +210,16 @@ void Relay::dial_peers() {
   dial_at_ = steady_now() + (hurries ? options_.settings.tick() / 2 : options_.settings.heartbeat);
   if (elected_) {
     close_links_to_old_addresses(elected_->record());
-    for (const Name& peer : elected_->peers_to_dial())
-      dial(peer, elected_->record().members.at(peer).address);
+    for (const Name& peer : elected_->peers_to_dial()) dial(peer, elected_->record().peers.at(peer).address);
     std::erase_if(failures_, [&](const auto& failure) {
-      const auto has_it = [&](const auto& member) {
-        return member.second.address == failure.first && member.first != options_.name &&
-               link_to(member.first) == nullptr;
+      const auto has_it = [&](const auto& peer) {
+        return peer.second.address == failure.first && peer.first != options_.name &&
+               link_to(peer.first) == nullptr;
       };
-      return std::ranges::none_of(elected_->record().members, has_it);
+      return std::ranges::none_of(elected_->record().peers, has_it);
     });
-  } else if (spare_) {
-    for (const Voter& voter : spare_->voters_to_dial()) dial(voter.name, voter.address);
+  } else if (fallback_) {
+    for (const Voter& voter : fallback_->voters_to_dial()) dial(voter.name, voter.address);
   } else if (fixed_.value().wants_primary()) {
     for (const std::string& address : options_.join) dial(the_primary, address);
   } else {
@@ -233,9 +232,9 @@ void Relay::dial_peers() {
 // A machine that was replaced may go on answering, and its successor would then never be dialled.
 void Relay::close_links_to_old_addresses(const Record& record) {
   for (Link& link : links_) {
-    const auto member = record.members.find(link.peer);
-    if (link.was_dialled && !link.is_closed && member != record.members.end() &&
-        member->second.address != link.address)
+    const auto peer = record.peers.find(link.peer);
+    if (link.was_dialled && !link.is_closed && peer != record.peers.end() &&
+        peer->second.address != link.address)
       close(link);
   }
 }
@@ -274,7 +273,7 @@ void Relay::add_link(Descriptor socket, const Name& peer, const std::string& add
                     .address = options_.address,
                     .standing = standing(),
                     .has_primary = has_primary(),
-                    .last_epoch = engine_.last().epoch};
+                    .last_term = engine_.last().term};
   for (const std::string& url : options_.etcd.endpoints)
     greeting.etcd += (greeting.etcd.empty() ? "" : ",") + url;
   const auto connection = std::make_shared<SharedConnection>(tls_, std::move(socket), greeting);
@@ -330,7 +329,7 @@ void Relay::pass_round_trips(Link& link) {
 bool Relay::is_of_our_kind(const Link& link, const Greeting& theirs) {
   const bool leads = leads_alone();
   if (theirs.from == an_inquirer) return false;
-  if (fixed_ && host_ != nullptr && !is_spare(theirs.from)) {
+  if (fixed_ && host_ != nullptr && !is_fallback(theirs.from)) {
     host_->hear({theirs.from, theirs.address, link.was_dialled ? link.address : "", theirs.standing,
                  !theirs.etcd.empty(), link.made_at, theirs.has_primary});
   }
@@ -344,9 +343,9 @@ bool Relay::is_of_our_kind(const Link& link, const Greeting& theirs) {
     invitation_ = theirs;
     return false;
   }
-  if (elected_ && theirs.etcd.empty() && !is_spare(theirs.from))
+  if (elected_ && theirs.etcd.empty() && !is_fallback(theirs.from))
     throw Refused("it has not yet taken up etcd");
-  if (fixed_ && is_spare(theirs.from)) return false;
+  if (fixed_ && is_fallback(theirs.from)) return false;
   if (fixed_ && awaits_etcd_) throw Refused("it does not use etcd");
   if (link.peer == the_primary && !theirs.standing.leads)
     throw Refused("'" + theirs.from + "' is not the primary");

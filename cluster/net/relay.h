@@ -9,9 +9,9 @@
 #include "net/dialer.h"
 #include "net/etcd.h"
 #include "net/link_keeper.h"
+#include "protocol/fallback_sender.h"
 #include "protocol/fixed_node.h"
 #include "protocol/node.h"
-#include "protocol/spare.h"
 
 namespace wharf::cluster {
 
@@ -32,7 +32,7 @@ class Relay {
  public:
   // Throws Refused for a bad option. From now on the process ignores SIGPIPE.
   Relay(RelayOptions options, Engine& engine);
-  // For a spare, which does not listen. The socket's other end was given to its relay's `link_to_spare`.
+  // For a fallback sender, which does not listen. The socket's other end was given to its relay's `link_to_fallback`.
   Relay(RelayOptions options, Engine& engine, Descriptor to_relay);
 
   // Waits for something to happen, for one tick at most, and deals with it. Trouble with a peer or with etcd is
@@ -70,7 +70,7 @@ class Relay {
   const std::map<Name, Capacity>& capacities() const { return capacities_; }
   bool listens_to(const Name& peer) const { return elected_ && elected_->listens_to(peer); }
 
-  void link_to_spare(Descriptor socket);
+  void link_to_fallback(Descriptor socket);
   bool has_its_relay() const { return !std::ranges::all_of(links_, &Link::was_dialled); }
 
   void log(const std::string& line);  // unless it has done so lately
@@ -134,7 +134,7 @@ class Relay {
   // One of these is made last, so that a second relay that cannot listen does not stop the first one's writers.
   std::optional<Node> elected_;
   std::optional<FixedNode> fixed_;
-  std::optional<Spare> spare_;
+  std::optional<FallbackSender> fallback_;
   Participant* participant_ = nullptr;
   RollCallHost* host_ = nullptr;
   bool awaits_etcd_ = false;

@@ -12,7 +12,7 @@ namespace wharf::cluster {
 enum class Holds {
   no,
   yes,
-  by_epoch,  // the history gives that number to that epoch, but its digest has left the kept log
+  by_term,  // the history gives that number to that term, but its digest has left the kept log
 };
 
 // Always kept <= confirmed <= durable <= last. No call waits for a sync: the engine syncs by itself whatever
@@ -43,8 +43,8 @@ class Engine {
   // Raises `confirmed` to a number that is durable. A lower one changes nothing.
   virtual void confirm(uint64_t number) = 0;
 
-  // Orders an epoch's first commit. The commits of workers then carry this epoch.
-  virtual Point begin_epoch(uint64_t epoch) = 0;
+  // Orders a term's first commit. The commits of workers then carry this term.
+  virtual Point begin_term(uint64_t term) = 0;
   // Once this has returned from forbidding them, no worker orders a commit, wherever it was paused.
   virtual void allow_writes(bool allowed) = 0;
   // While writes are forbidden, and until the next call of allow_writes: has writers wait, instead of refusing them.
@@ -57,8 +57,8 @@ class Engine {
   virtual bool takes_writes() const = 0;
   // A primary of lagging standbys releases no reader, here or on a standby, while this holds.
   virtual bool may_be_replaced() const { return false; }
-  // Once this has returned, no spare that was running confirms a commit or releases a reader, wherever it was paused.
-  virtual void end_spare() = 0;
+  // Once this has returned, no fallback sender that was running confirms a commit or releases a reader, wherever it was paused.
+  virtual void end_fallback() = 0;
 
   // The part at the wish's cursor. If that copy is not to be had, the first part of one whose point is from `kept`
   // to `confirmed`. None if the part is not ready: the host steps again once it is. Throws Refused, or Parted if
@@ -79,10 +79,10 @@ class Engine {
   virtual std::vector<uint32_t> take_damage_report() { return {}; }
   virtual void resend_pages(std::span<const uint32_t> /*pages*/) {}
 
-  // A reader that wants the latest state takes the next ticket, from 1. This is the last one taken.
-  virtual uint64_t read_ticket() const = 0;
-  // Lets the readers up to this ticket take their snapshots. A lower ticket than before changes nothing.
-  virtual void release_reads(uint64_t ticket) = 0;
+  // A reader that wants the latest state takes the next read index, from 1. This is the last one taken.
+  virtual uint64_t read_index() const = 0;
+  // Lets the readers up to this read index take their snapshots. A lower read index than before changes nothing.
+  virtual void release_reads(uint64_t read_index) = 0;
 };
 
 enum class Outcome { pending, committed, never, unknown };
@@ -91,9 +91,9 @@ enum class Outcome { pending, committed, never, unknown };
 inline Outcome outcome_of(const Point& commit, const Engine& engine) {
   const Point confirmed = engine.confirmed();
   if (confirmed.number < commit.number)
-    return confirmed.epoch > commit.epoch ? Outcome::never : Outcome::pending;
+    return confirmed.term > commit.term ? Outcome::never : Outcome::pending;
   const Holds holds = engine.holds(commit);
-  if (holds == Holds::by_epoch) return Outcome::unknown;
+  if (holds == Holds::by_term) return Outcome::unknown;
   return holds == Holds::yes ? Outcome::committed : Outcome::never;
 }
 

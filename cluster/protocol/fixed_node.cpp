@@ -3,7 +3,7 @@
 namespace wharf::cluster {
 namespace {
 
-constexpr Stance only_stance{.session = 1};
+constexpr Stance only_stance{.run = 1};
 
 }  // namespace
 
@@ -40,7 +40,7 @@ Status FixedNode::status() const {
 }
 
 void FixedNode::take_role(const Context& context) {
-  const bool was_promoted_again = leader_ && leader_->first().epoch != engine_->last().epoch;
+  const bool was_promoted_again = leader_ && leader_->first().term != engine_->last().term;
   if (engine_->allows_writes() == leads() && !was_promoted_again) return;
   for (const Name& peer : links_.peers()) hang_up(peer);
   leader_.reset();

@@ -6,7 +6,7 @@ namespace {
 void check_order(const Append& append) {
   Point parent = append.after;
   for (const auto& [point, bytes] : append.commits) {
-    if (point.number <= parent.number || point.epoch < parent.epoch || point.epoch > append.epoch)
+    if (point.number <= parent.number || point.term < parent.term || point.term > append.term)
       throw Refused("it sent " + to_string(point) + " after " + to_string(parent));
     parent = point;
   }
@@ -16,7 +16,7 @@ void check_order(const Append& append) {
 
 Follower::Follower(const Context& context, Name primary, const Append& first)
     : primary_(std::move(primary)),
-      epoch_(first.epoch),
+      term_(first.term),
       goal_(first.last),
       matched_(context.engine.confirmed()) {}
 
@@ -28,7 +28,7 @@ void Follower::receive(const Context& context, const Append& append) {
   owes_round_ = owes_round_ || append.is_awaited || (append.commits.empty() && append.after != matched_);
   round_ = std::max(round_, append.round);
   primary_confirmed_ = std::max(primary_confirmed_, append.confirmed);
-  reads_.add(append.read_ticket, append.confirmed);
+  reads_.add(append.read_index, append.confirmed);
 
   if (!advance_to(engine, append.after)) {
     if (append.after.number == append.kept) copy_needed_to_ = std::max(copy_needed_to_, append.kept);
@@ -70,7 +70,7 @@ bool Follower::hear(const Context& context, const Name& peer, Links& links) {
 }
 
 bool Follower::has_caught_up(const Engine& engine) const {
-  return matched_.epoch == epoch_ && synced(engine) >= goal_;
+  return matched_.term == term_ && synced(engine) >= goal_;
 }
 
 void Follower::step(const Context& context, bool sure, bool linked) {
@@ -82,7 +82,7 @@ void Follower::step(const Context& context, bool sure, bool linked) {
   if (!linked) return;
 
   // Each Append has a new round, so a lost Ack is made good after the next heartbeat.
-  const Ack ack{epoch_, round_, matched_, synced(engine), engine.read_ticket(), sure};
+  const Ack ack{term_, round_, matched_, synced(engine), engine.read_index(), sure};
   if (is_worth_sending(context, ack)) {
     context.send(primary_, sent_ = ack);
     sent_at_ = context.now;
@@ -91,7 +91,7 @@ void Follower::step(const Context& context, bool sure, bool linked) {
   if (auto pages = engine.take_damage_report(); !pages.empty())
     context.send(primary_, WantPages{std::move(pages)});
   if (needs_copy() && context.now >= copy_request_due_) {
-    const WantCopy want{epoch_, engine.copy_wish()};
+    const WantCopy want{term_, engine.copy_wish()};
     context.send(primary_, want);
     if (std::exchange(has_dropped_part_, false)) context.send(primary_, want);
     copy_request_due_ = context.now + context.settings.silence;
@@ -109,7 +109,7 @@ void Follower::describe(const Engine& engine, Status& status) const {
 // That it has heard a round, or has commits that it is yet to sync, can wait for the next Ack that says more.
 bool Follower::is_worth_sending(const Context& context, const Ack& ack) const {
   if (ack == sent_) return false;
-  return owes_round_ || ack.synced != sent_.synced || ack.read_ticket != sent_.read_ticket ||
+  return owes_round_ || ack.synced != sent_.synced || ack.read_index != sent_.read_index ||
          ack.sure != sent_.sure || context.now - sent_at_ >= context.settings.heartbeat / 2;
 }
 
@@ -117,7 +117,7 @@ uint64_t Follower::synced(const Engine& engine) const {
   return std::min(matched_.number, engine.durable());
 }
 
-// The engine confirms by itself what a sender had confirmed, and the primary's spare sends commits too. Those may since have
+// The engine confirms by itself what a sender had confirmed, and the primary's fallback sender sends commits too. Those may since have
 // left the log. Says whether there were any.
 bool Follower::pass_confirmed(const Engine& engine) {
   const Point confirmed = engine.confirmed();

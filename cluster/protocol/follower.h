@@ -1,4 +1,4 @@
-// A standby's side of the stream, for one epoch of one session.
+// A standby's side of the stream, for one term of one run.
 //
 // It starts from its confirmed commit, which every later primary has. It passes over the commits that it already
 // holds, and undoes its own only at the first that differs: what it holds beyond `confirmed` may have been
@@ -13,7 +13,7 @@ namespace wharf::cluster {
 
 class Follower {
  public:
-  // `first` was sent after this session began.
+  // `first` was sent after this run began.
   Follower(const Context& context, Name primary, const Append& first);
 
   // These throw Refused.
@@ -22,7 +22,7 @@ class Follower {
   // See Participant::hear. True if these bytes stand for the primary's heartbeats, which are queued behind them.
   bool hear(const Context& context, const Name& peer, Links& links);
 
-  // Whether it has synced all that the primary had ordered at some moment of this session.
+  // Whether it has synced all that the primary had ordered at some moment of this run.
   bool has_caught_up(const Engine& engine) const;
   void step(const Context& context, bool sure, bool linked);
 
@@ -38,7 +38,7 @@ class Follower {
   bool advance_to(const Engine& engine, const Point& point);
 
   Name primary_;
-  uint64_t epoch_;
+  uint64_t term_;
   uint64_t goal_;
   Point matched_;
   uint64_t round_ = 0;

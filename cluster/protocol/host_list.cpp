@@ -23,10 +23,10 @@ void put_text(std::string& bytes, const std::string& text) {
 std::string bytes_of(const HostList& list) {
   std::string bytes;
   put(bytes, format);
-  put(bytes, list.epoch);
+  put(bytes, list.term);
   put(bytes, list.changes);
   put(bytes, static_cast<uint8_t>(list.past.size()));
-  for (const uint64_t epoch : list.past) put(bytes, epoch);
+  for (const uint64_t term : list.past) put(bytes, term);
   put(bytes, static_cast<uint16_t>(list.hosts.size()));
   for (const ListedHost& host : list.hosts) {
     put(bytes, host.state);
@@ -76,11 +76,11 @@ class Reader {
 }  // namespace
 
 bool HostList::has_replaced(uint64_t other) const {
-  return other < epoch && (past.empty() || other < past.front() || std::ranges::binary_search(past, other));
+  return other < term && (past.empty() || other < past.front() || std::ranges::binary_search(past, other));
 }
 
 void HostList::add_past(uint64_t other) {
-  if (other >= epoch || (!past.empty() && has_replaced(other))) return;
+  if (other >= term || (!past.empty() && has_replaced(other))) return;
   past.insert(std::ranges::upper_bound(past, other), other);
   if (past.size() > past_max) past.erase(past.begin());
 }
@@ -125,14 +125,14 @@ std::string encode(HostList list, size_t bytes_max) {
   return bytes_of(list);
 }
 
-std::optional<HostList> decode_host_list(std::string_view bytes, uint64_t epoch) {
+std::optional<HostList> decode_host_list(std::string_view bytes, uint64_t term) {
   Reader reader(bytes);
   const auto found_format = reader.number<uint8_t>();
   if (found_format == 0) return std::nullopt;
   if (found_format != format) throw Refused("the database's list of hosts is of a later release");
   HostList list;
-  list.epoch = reader.number<uint64_t>();
-  if (list.epoch != epoch) return std::nullopt;
+  list.term = reader.number<uint64_t>();
+  if (list.term != term) return std::nullopt;
   list.changes = reader.number<uint32_t>();
   list.past.resize(reader.number<uint8_t>());
   for (uint64_t& each : list.past) each = reader.number<uint64_t>();

@@ -28,30 +28,30 @@ struct ListedHost {
 };
 
 struct HostList {
-  uint64_t epoch = 0;          // a list is void once an epoch has begun without it
-  uint32_t changes = 0;        // in that epoch. It is 0 in a list that was pieced together and never stored
-  std::vector<uint64_t> past;  // the epochs that this one has replaced, in rising order
+  uint64_t term = 0;              // a list is void once a term has begun without it
+  uint32_t changes = 0;           // in that term. It is 0 in a list that was pieced together and never stored
+  std::vector<uint64_t> past;     // the terms that this one has replaced, in rising order
   std::vector<ListedHost> hosts;  // in the order in which they were listed
 
   bool operator==(const HostList&) const = default;
   bool is_stored() const { return changes != 0; }
   // It rises with each change, and with each promotion that is not made in the same moment.
-  uint64_t version() const { return epoch + changes; }
-  // An epoch from before all that the list remembers counts too.
+  uint64_t version() const { return term + changes; }
+  // A term from before all that the list remembers counts too.
   bool has_replaced(uint64_t other) const;
   void add_past(uint64_t other);
 
   const ListedHost* find(const Name& name) const;
   ListedHost* find(const Name& name);
-  bool has_member(const Name& name) const { return find(name) != nullptr && !find(name)->is_lost(); }
+  bool has_peer(const Name& name) const { return find(name) != nullptr && !find(name)->is_lost(); }
   void mark_lost(const std::string& name_or_address);
   // The hosts that could be promoted without knowing of this one.
   std::vector<Name> unaware_of(const Name& name) const;
 };
 
-// To fit, it leaves out past epochs, lost hosts and addresses. Throws Refused if the names alone are too long.
+// To fit, it leaves out past terms, lost hosts and addresses. Throws Refused if the names alone are too long.
 std::string encode(HostList list, size_t bytes_max);
-// None if the bytes hold no list of that epoch. Throws Refused.
-std::optional<HostList> decode_host_list(std::string_view bytes, uint64_t epoch);
+// None if the bytes hold no list of that term. Throws Refused.
+std::optional<HostList> decode_host_list(std::string_view bytes, uint64_t term);
 
 }  // namespace wharf::cluster

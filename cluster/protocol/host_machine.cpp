@@ -16,7 +16,7 @@ std::string joined(const std::vector<std::string>& words) {
 }
 
 HostList hosts_of(const HostState& state) {
-  return known_hosts(state.list, state.record, state.last.epoch);
+  return known_hosts(state.list, state.record, state.last.term);
 }
 
 HostList changed(HostList list) {
@@ -36,24 +36,24 @@ bool was_put_back(const HostState& state) {
 // must also be sure, or it may have forgotten that it was.
 std::string flaw_in(const Answer& answer, const HostState& state, const HostList& list) {
   const Standing& theirs = answer.standing;
-  const bool is_stranger = list.is_stored() && !list.has_member(answer.from);
+  const bool is_stranger = list.is_stored() && !list.has_peer(answer.from);
   if (answer.is_in_quorum) return "is in a quorum of this database";
   if (theirs.leads) return "has yet to step down";
-  if (answer.has_primary && !state.is_open && theirs.epoch == state.last.epoch)
+  if (answer.has_primary && !state.is_open && theirs.term == state.last.term)
     return "follows another copy of this primary";  // since a shut one serves nobody
   if (!theirs.is_sure && !is_stranger) return "has an empty disk, or one that may have been put back";
   const bool is_behind =
-      theirs.epoch == state.last.epoch ? theirs.number <= state.last.number : list.has_replaced(theirs.epoch);
+      theirs.term == state.last.term ? theirs.number <= state.last.number : list.has_replaced(theirs.term);
   return is_behind ? "" : "has commits that this host lacks";
 }
 
 }  // namespace
 
-HostList known_hosts(const std::optional<HostList>& stored, const HostRecord& record, uint64_t epoch) {
-  HostList list = stored.value_or(HostList{.epoch = epoch, .past = {}, .hosts = {}});
+HostList known_hosts(const std::optional<HostList>& stored, const HostRecord& record, uint64_t term) {
+  HostList list = stored.value_or(HostList{.term = term, .past = {}, .hosts = {}});
   if (!stored) {
     for (const auto& [name, address] : record.old_hosts) list.hosts.push_back({name, address});
-    for (const uint64_t each : std::set(record.old_epochs.begin(), record.old_epochs.end()))
+    for (const uint64_t each : std::set(record.old_terms.begin(), record.old_terms.end()))
       list.add_past(each);
   }
   if (record.lost_in_version != list.version()) return list;
@@ -77,7 +77,7 @@ HostActions HostMachine::step(const HostState& state, Time now) {
   if (const Answer* rival = later_primary(state, list))
     return {.step_down_for = *rival, .list = {}, .list_version = {}};
   actions.has_passed_roll_call = passes_roll_call(state, list, now);
-  if (actions.has_passed_roll_call) called_epoch_ = state.last.epoch;
+  if (actions.has_passed_roll_call) called_term_ = state.last.term;
   if (!state.is_open) return actions;
   list = brought_up_to_date(state, std::move(list));
   end_joining(state, list);
@@ -85,16 +85,16 @@ HostActions HostMachine::step(const HostState& state, Time now) {
   return actions;
 }
 
-// Epochs come from clocks, which may be wrong. So a host that has just returned also gives way to a primary of an earlier one,
+// Terms come from clocks, which may be wrong. So a host that has just returned also gives way to a primary of an earlier one,
 // unless it knows that it took that one's place.
 const Answer* HostMachine::later_primary(const HostState& state, const HostList& list) const {
-  const uint64_t own = state.last.epoch;
+  const uint64_t own = state.last.term;
   for (const auto& [name, answer] : by_name_) {
     const Standing& theirs = answer.standing;
-    if (theirs.epoch > own) return &answer;
+    if (theirs.term > own) return &answer;
     if (name == options_.name && state.is_open && !theirs.is_open)
       continue;  // a copy of this host, which gives way
-    if (theirs.leads && !list.has_replaced(theirs.epoch) && (theirs.epoch == own || called_epoch_ != own))
+    if (theirs.leads && !list.has_replaced(theirs.term) && (theirs.term == own || called_term_ != own))
       return &answer;
   }
   return nullptr;
@@ -182,11 +182,10 @@ HostList HostMachine::brought_up_to_date(const HostState& state, HostList list) 
   if (options_.name.empty()) return list;
   if (list.find(options_.name) == nullptr) list.hosts.push_back({options_.name, options_.address});
   for (const auto& [name, answer] : by_name_) {
-    if (!list.is_stored() && list.find(name) == nullptr && answer.standing.epoch != 0)
+    if (!list.is_stored() && list.find(name) == nullptr && answer.standing.term != 0)
       list.hosts.push_back({name, answer.address});
-    if (called_epoch_ == state.last.epoch && !answer.standing.leads &&
-        !list.has_replaced(answer.standing.epoch))
-      list.add_past(answer.standing.epoch);
+    if (called_term_ == state.last.term && !answer.standing.leads && !list.has_replaced(answer.standing.term))
+      list.add_past(answer.standing.term);
   }
   for (ListedHost& host : list.hosts) {
     if (host.name == options_.name) {
@@ -246,13 +245,13 @@ std::optional<HostList> HostMachine::admit(const HostState& state, const Name& s
   HostList list = hosts_of(state);
   if (!state.leads || !state.is_open) {
     // A host that follows counts as sure again, and this one may have been replaced since it stepped down.
-    if (list.is_stored() && list.has_member(standby) && by_name_.at(standby).standing.is_sure)
+    if (list.is_stored() && list.has_peer(standby) && by_name_.at(standby).standing.is_sure)
       return std::nullopt;
     throw Refused("the primary has stepped down, and takes no new standby");
   }
   list = brought_up_to_date(state, std::move(list));
   const std::string& address = by_name_.at(standby).address;
-  if (!list.has_member(standby)) {
+  if (!list.has_peer(standby)) {
     std::erase_if(list.hosts, [&](const ListedHost& host) { return host.name == standby; });
     list.hosts.push_back({standby, address, State::joining});
     if (list.unaware_of(standby).empty()) list.hosts.back().state = State::standby;
@@ -267,7 +266,7 @@ std::optional<HostList> HostMachine::admit(const HostState& state, const Name& s
 
 bool HostMachine::is_successor(const HostState& state) const {
   const ListedHost* own = state.list ? state.list->find(options_.name) : nullptr;
-  const auto is_later = [&](const auto& each) { return each.second.standing.epoch > state.last.epoch; };
+  const auto is_later = [&](const auto& each) { return each.second.standing.term > state.last.term; };
   return own != nullptr && own->state == State::successor && is_sure(state) &&
          std::ranges::none_of(by_name_, is_later);
 }
@@ -278,7 +277,7 @@ std::optional<Name> HostMachine::silent_predecessor(const HostState& state, Time
     const auto found = by_name_.find(host.name);
     if (found == by_name_.end()) return host.name;
     const Standing& theirs = found->second.standing;
-    if (found->second.asked_at < since || theirs.leads || !theirs.is_sure || theirs.epoch != state.last.epoch)
+    if (found->second.asked_at < since || theirs.leads || !theirs.is_sure || theirs.term != state.last.term)
       return host.name;
   }
   return std::nullopt;
@@ -301,7 +300,7 @@ void HostMachine::check_may_be_promoted(const HostState& state, const HostList& 
   if (state.leads || !list.is_stored() || list.hosts.empty()) return;
   if (options_.name.empty())
     throw Refused("this host has no record of its name; start its relay, and try again");
-  if (!list.has_member(options_.name))
+  if (!list.has_peer(options_.name))
     throw Refused("'" + options_.name +
                   "' is not among the database's hosts, so no primary would ask it whether it was promoted; "
                   "start its relay under the name that it had, or let it follow the primary first");
@@ -312,7 +311,7 @@ void HostMachine::check_may_be_promoted(const HostState& state, const HostList& 
         ". Promote one of them, or else run `wharf cluster remove` here for each; they can join again");
 }
 
-HostList HostMachine::promote(const HostState& state, uint64_t epoch_min, bool accepts_loss) {
+HostList HostMachine::promote(const HostState& state, uint64_t term_min, bool accepts_loss) {
   if (!accepts_loss && !is_successor(state))
     throw Refused(
         "any commit that has not reached this host would be lost; if you accept that, give --accept-loss. To "
@@ -320,12 +319,12 @@ HostList HostMachine::promote(const HostState& state, uint64_t epoch_min, bool a
   HostList list = hosts_of(state);
   check_may_be_promoted(state, list);
   list = brought_up_to_date(state, std::move(list));
-  list.epoch = std::max({epoch_min, list.version() + 1, version_had(state).value_or(0) + 1});
-  for (const auto& [name, answer] : by_name_) list.epoch = std::max(list.epoch, answer.standing.epoch + 1);
+  list.term = std::max({term_min, list.version() + 1, version_had(state).value_or(0) + 1});
+  for (const auto& [name, answer] : by_name_) list.term = std::max(list.term, answer.standing.term + 1);
   list.changes = 1;
-  list.add_past(state.last.epoch);
-  for (const auto& [name, answer] : by_name_) list.add_past(answer.standing.epoch);
-  called_epoch_ = list.epoch;
+  list.add_past(state.last.term);
+  for (const auto& [name, answer] : by_name_) list.add_past(answer.standing.term);
+  called_term_ = list.term;
   ask_at_ = {};
   return list;
 }

@@ -2,9 +2,9 @@
 // other hosts' answers, and says what to do. host/lagging_host.h carries that out, and tests/cluster/model/lagging.pml models it.
 //
 // 1. A standby is in the host list before it gets a byte, and is promoted only once the hosts listed before it know of it.
-// 2. A primary's session starts shut, and a shut primary makes no commit and serves nobody.
+// 2. A primary's run starts shut, and a shut primary makes no commit and serves nobody.
 // 3. It opens after a *roll call*: every host in the list and in --join has answered that it knows no later primary, or is lost.
-// 4. A primary steps down as soon as it hears of a later epoch.
+// 4. A primary steps down as soon as it hears of a later term.
 //
 // So a primary that opens has not been replaced, unless that happened after its roll call, or on a host that was called lost.
 #pragma once
@@ -38,13 +38,13 @@ struct HostState {
 // In the order in which they are to be carried out.
 struct HostActions {
   std::optional<Answer> step_down_for;
-  bool has_passed_roll_call = false;     // so the session opens, and a quorum may be founded
+  bool has_passed_roll_call = false;     // so the run opens, and a quorum may be founded
   std::optional<HostList> list;          // to commit
   std::optional<uint64_t> list_version;  // to record and mark
 };
 
 // The stored list or else the hosts that an older release noted, with those that the operator has called lost since.
-HostList known_hosts(const std::optional<HostList>& stored, const HostRecord& record, uint64_t epoch);
+HostList known_hosts(const std::optional<HostList>& stored, const HostRecord& record, uint64_t term);
 
 class HostMachine {
  public:
@@ -61,8 +61,8 @@ class HostMachine {
 
   // Each of these gives the list to commit, or throws Refused.
   std::optional<HostList> admit(const HostState& state, const Name& standby);
-  // With the epoch to begin. `epoch_min` comes from a clock, since the host may have missed other promotions.
-  HostList promote(const HostState& state, uint64_t epoch_min, bool accepts_loss);
+  // With the term to begin. `term_min` comes from a clock, since the host may have missed other promotions.
+  HostList promote(const HostState& state, uint64_t term_min, bool accepts_loss);
   HostList name_successor(const HostState& state, const Name& successor) const;  // once writers have stopped
   // The first is for an open primary, and the second for any other host.
   HostList remove(const HostState& state, const std::string& name_or_address) const;
@@ -90,9 +90,8 @@ class HostMachine {
   std::map<std::string, Answer> by_address_;
   std::optional<Time> started_at_;
   std::optional<Time> all_answered_at_;
-  std::optional<uint64_t>
-      called_epoch_;                    // for which this relay has passed a roll call, or made the promotion
-  std::map<Name, uint64_t> listed_by_;  // a commit that has the entry, for each host that is joining
+  std::optional<uint64_t> called_term_;  // for which this relay has passed a roll call, or made the promotion
+  std::map<Name, uint64_t> listed_by_;   // a commit that has the entry, for each host that is joining
   Time ask_at_{};
 };
 

@@ -25,8 +25,8 @@ Words words_of(bool flag) {
   return flag ? Words{"1"} : Words();
 }
 Words words_of(const HostRecord::Yield& yield) {
-  return {std::to_string(yield.last.epoch), std::to_string(yield.last.number),
-          std::to_string(yield.last.digest), std::to_string(yield.to_epoch)};
+  return {std::to_string(yield.last.term), std::to_string(yield.last.number),
+          std::to_string(yield.last.digest), std::to_string(yield.to_term)};
 }
 template <class Value>
 Words words_of(const std::optional<Value>& value) {
@@ -99,11 +99,11 @@ void for_each_field(auto& record, const auto& visit) {
   visit("lost", record.lost);
   visit("lost-in-version", record.lost_in_version);
   visit("old-host", record.old_hosts);
-  visit("old-epoch", record.old_epochs);
+  visit("old-epoch", record.old_terms);
   visit("yield", record.yield);
   visit("seeks-quorum", record.seeks_quorum);
-  visit("suspended-epoch", record.suspended_epoch);
-  visit("founder-epoch", record.founder_epoch);
+  visit("suspended-epoch", record.suspended_term);
+  visit("founder-epoch", record.founder_term);
   visit("etcd-database", record.etcd.database);
   visit("etcd-ca", record.etcd.authority_file);
   visit("etcd-cert", record.etcd.certificate_file);

@@ -14,10 +14,10 @@
 namespace wharf::cluster {
 
 struct HostRecord {
-  // This host stepped down after that commit, for the primary of a later epoch. Its archiver passes that on.
+  // This host stepped down after that commit, for the primary of a later term. Its archiver passes that on.
   struct Yield {
     Point last;
-    uint64_t to_epoch = 0;
+    uint64_t to_term = 0;
 
     bool operator==(const Yield&) const = default;
   };
@@ -44,13 +44,13 @@ struct HostRecord {
   uint64_t lost_in_version = 0;
   // What a release before 0.8 noted, until the database has a list.
   std::map<Name, std::string> old_hosts;
-  std::vector<uint64_t> old_epochs;
+  std::vector<uint64_t> old_terms;
   std::optional<Yield> yield;
 
   bool seeks_quorum = false;  // its last relay was given etcd
-  // It led that epoch alone, and stopped confirming for a quorum's sake. Its files no longer show that it led.
-  std::optional<uint64_t> suspended_epoch;
-  std::optional<uint64_t> founder_epoch;  // the same for `init --etcd`, which has yet to reach etcd
+  // It led that term alone, and stopped confirming for a quorum's sake. Its files no longer show that it led.
+  std::optional<uint64_t> suspended_term;
+  std::optional<uint64_t> founder_term;  // the same for `init --etcd`, which has yet to reach etcd
   Etcd etcd;
 
   bool operator==(const HostRecord&) const = default;

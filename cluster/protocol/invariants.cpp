@@ -12,38 +12,37 @@ void require(bool holds, const char* rule) {
 }  // namespace
 
 void Node::check_invariants() const {
-  const auto& leader = session_.leader;
-  require(session_.id != 0 || (!leader && !session_.follower && !session_.sure),
-          "a node with no session has no role");
+  const auto& leader = run_.leader;
+  require(run_.id != 0 || (!leader && !run_.follower && !run_.sure), "a node with no session has no role");
   require(writes_ == Writes::forbidden || (leader && leader->is_open()), "only an open primary has writers");
   require(writes_ != Writes::allowed || leader->voters().size() > 1, "no commit rests on one disk");
-  require(session_.resumed_epoch == 0 || !session_.sure, "a session that was resumed is never sure");
+  require(run_.resumed_term == 0 || !run_.sure, "a session that was resumed is never sure");
   if (output_.etcd && output_.etcd->change) check_change(*output_.etcd->change);
   if (!leader) return;
-  require(!session_.follower && !session_.spare_follower, "a primary follows nobody");
-  require(session_.sure && leader->voters().contains(name_), "a primary is a sure voter");
-  require(leader->first().epoch == session_.promise && session_.spent_epoch == session_.promise,
+  require(!run_.follower && !run_.fallback_follower, "a primary follows nobody");
+  require(run_.sure && leader->voters().contains(name_), "a primary is a sure voter");
+  require(leader->first().term == run_.promise && run_.spent_term == run_.promise,
           "a primary leads the epoch that it has promised, and only once");
 }
 
 void Node::check_change(const Record& next) const {
   const Record& now = record();
-  require(next.epoch >= now.epoch && next.sessions >= now.sessions, "epochs and sessions only rise");
-  if (next.epoch != now.epoch)
+  require(next.term >= now.term && next.runs >= now.runs, "epochs and sessions only rise");
+  if (next.term != now.term)
     require(next.reports.empty() && next.primary.empty(), "an epoch begins with no report and no primary");
-  if (next.epoch == now.epoch && next.primary != now.primary) {
+  if (next.term == now.term && next.primary != now.primary) {
     require(now.primary.empty(), "an epoch has one primary");
     require(next.primary == name_ && now.winners().contains(name_), "only a winner names itself");
   }
   for (const auto& [name, report] : next.reports) {
     if (now.reports.contains(name) && now.reports.at(name) == report) continue;
-    require(name == name_ && now.voters.contains(name) && session_.promise == next.epoch,
+    require(name == name_ && now.voters.contains(name) && run_.promise == next.term,
             "a voter reports for itself, in the epoch that it has promised");
     require(writes_ == Writes::forbidden && report.last.number <= engine_->durable(),
             "a report is of a log that is synced and takes no writes");
   }
   if (next.opened == now.opened && next.voters == now.voters) return;
-  require(session_.leader && next.opened == session_.leader->first() && next.opened.epoch == now.epoch,
+  require(run_.leader && next.opened == run_.leader->first() && next.opened.term == now.term,
           "the voters change only as the newest epoch opens");
 }
 

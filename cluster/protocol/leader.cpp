@@ -4,13 +4,13 @@
 
 namespace wharf::cluster {
 
-Leader::Leader(const Context& context, uint64_t epoch, Names voters)
-    : Leader(context, context.engine.begin_epoch(epoch), std::move(voters)) {}
+Leader::Leader(const Context& context, uint64_t term, Names voters)
+    : Leader(context, context.engine.begin_term(term), std::move(voters)) {}
 
 Leader::Leader(const Context& context) : Leader(context, context.engine.last(), {context.self}) {}
 
 Leader::Leader(const Context& context, const Point& first, Names voters)
-    : epoch_(first.epoch),
+    : term_(first.term),
       voters_(std::move(voters)),
       first_(first),
       began_at_(context.now),
@@ -26,7 +26,7 @@ void Leader::receive(const Context& context, const Name& from, const Ack& ack, L
     standby = {.has_parted = true};
     return context.refuse(from, Parted(ack.matched).what(), true);
   }
-  await_round(standby.reads, ack.read_ticket);
+  await_round(standby.reads, ack.read_index);
   if (standby.ack && ack.round < standby.ack->round) return;
   if (!standby.ack || ack.synced != standby.ack->synced || standby.ack->synced == standby.ack->matched.number)
     standby.synced_at = context.now;
@@ -74,12 +74,12 @@ void Leader::step(const Context& context, const Links& links, bool is_recorded) 
   discount_pause(context);
   prove_own_syncs(context);
   is_open_ = is_open_ || (is_recorded && quorum_has_first(context));
-  await_round(reads_, context.engine.read_ticket());
+  await_round(reads_, context.engine.read_index());
   if (is_open_) context.engine.confirm(synced_by_quorum(context));
   if (is_open_) release_reads(context);
   check_health(context);
   for (const Name& name : links.peers()) {
-    if (links.is_usable(name) && !is_spare(name)) stream(context, name, standbys_[name]);
+    if (links.is_usable(name) && !is_fallback(name)) stream(context, name, standbys_[name]);
   }
 }
 
@@ -172,9 +172,9 @@ const Ack* Leader::recent_ack(const Context& context, const Name& name) const {
   return standby.ack && context.now - standby.heard_at < context.settings.silence ? &*standby.ack : nullptr;
 }
 
-// Only a round that is sent after the ticket was seen shows that nobody had replaced this primary by then.
-void Leader::await_round(ReadQueue& reads, uint64_t ticket) {
-  if (reads.add(ticket, round_ + 1)) round_awaited_ = round_ + 1;
+// Only a round that is sent after the read index was seen shows that nobody had replaced this primary by then.
+void Leader::await_round(ReadQueue& reads, uint64_t read_index) {
+  if (reads.add(read_index, round_ + 1)) round_awaited_ = round_ + 1;
 }
 
 void Leader::release_reads(const Context& context) {
@@ -241,7 +241,7 @@ void Leader::stream(const Context& context, const Name& name, Standby& standby) 
   const bool has_news = told.round < round_awaited_ ||
                         (told.confirmed != confirmed && confirmed == engine.last().number &&
                          standby.sent.number >= confirmed) ||
-                        told.read_ticket != standby.reads.released() || (standby.ack && told.after != after);
+                        told.read_index != standby.reads.released() || (standby.ack && told.after != after);
   if (has_news || context.now - standby.told_at >= context.settings.heartbeat)
     send(context, name, standby, after, {});
 }
@@ -254,7 +254,7 @@ void Leader::send_copy(const Context& context, const Name& name, Standby& standb
     if (!part) return;
     if (!standby.wish) standby.part_ahead = part->at;
     standby.owes_part_ahead = std::exchange(standby.wish, std::nullopt).has_value();
-    context.send(name, Copy{epoch_, std::move(*part)});
+    context.send(name, Copy{term_, std::move(*part)});
   }
 } catch (const Parted& parted) {
   standby = {.has_parted = true};
@@ -268,13 +268,13 @@ void Leader::send(const Context& context, const Name& name, Standby& standby, Po
                   std::vector<Commit> commits) {
   const Engine& engine = context.engine;
   const bool is_awaited = standby.told.round < round_awaited_;
-  standby.told = {.epoch = epoch_,
+  standby.told = {.term = term_,
                   .round = ++round_,
                   .after = commits.empty() ? after : commits.back().point,
                   .kept = engine.kept().number,
                   .confirmed = engine.confirmed().number,
                   .last = engine.last().number,
-                  .read_ticket = standby.reads.released()};
+                  .read_index = standby.reads.released()};
   standby.told_at = context.now;
   Append append = standby.told;
   append.after = after;

@@ -1,4 +1,4 @@
-// The primary's side of the stream, for one epoch: sending, counting the quorum, and rounds for fresh reads.
+// The primary's side of the stream, for one term: sending, counting the quorum, and rounds for fresh reads.
 #pragma once
 
 #include <deque>
@@ -11,11 +11,11 @@ namespace wharf::cluster {
 
 class Leader {
  public:
-  // Orders the epoch's first commit. The voters include this node.
-  Leader(const Context& context, uint64_t epoch, Names voters);
+  // Orders the term's first commit. The voters include this node.
+  Leader(const Context& context, uint64_t term, Names voters);
   // For a primary that is its own quorum, and whose standbys may lag. It orders nothing.
   explicit Leader(const Context& context);
-  // For a spare, in an epoch that has begun with that commit.
+  // For a fallback sender, in a term that has begun with that commit.
   Leader(const Context& context, const Point& first, Names voters);
 
   void receive(const Context& context, const Name& from, const Ack& ack, Links& links);
@@ -23,7 +23,7 @@ class Leader {
   void was_refused(const Context& context, const Name& by);
   void forget(const Name& peer) { standbys_.erase(peer); }
 
-  // `is_recorded` says that etcd has this epoch's voters. Nothing is confirmed before that.
+  // `is_recorded` says that etcd has this term's voters. Nothing is confirmed before that.
   void step(const Context& context, const Links& links, bool is_recorded);
 
   const Point& first() const { return first_; }
@@ -55,7 +55,7 @@ class Leader {
     std::optional<Ack> ack;  // the newest
     Time heard_at{};
     Time synced_at{};     // when its disk last made progress, or had nothing to do
-    bool is_fit = false;  // that was lately, and it is sure and has synced this epoch's first commit
+    bool is_fit = false;  // that was lately, and it is sure and has synced this term's first commit
     bool has_parted = false;
     Point sent;
     Time sent_at{};
@@ -81,7 +81,7 @@ class Leader {
   uint64_t answered_round(const Context& context) const;
   void prove_own_syncs(const Context& context);
   const Ack* recent_ack(const Context& context, const Name& name) const;
-  void await_round(ReadQueue& reads, uint64_t ticket);
+  void await_round(ReadQueue& reads, uint64_t read_index);
   void release_reads(const Context& context);
   void discount_pause(const Context& context);
   void check_health(const Context& context);
@@ -90,7 +90,7 @@ class Leader {
   void send(const Context& context, const Name& name, Standby& standby, Point after,
             std::vector<Commit> commits);
 
-  uint64_t epoch_;
+  uint64_t term_;
   Names voters_;
   Point first_;
   bool is_open_ = false;
@@ -98,7 +98,7 @@ class Leader {
   uint64_t round_ = 0;  // counts the Appends sent
   uint64_t round_awaited_ = 1;
   ReadQueue reads_;
-  ReadQueue own_syncs_;  // whose tickets are the numbers of commits
+  ReadQueue own_syncs_;  // whose read indexes are the numbers of commits
   Time began_at_;
   Time healthy_at_;
   Time stepped_at_;

@@ -3,7 +3,7 @@
 namespace wharf::cluster {
 
 void Links::open(const Name& peer, Time now) {
-  links_[peer] = {.opened = mark(), .session = sessions_[host_of(peer)], .echoed_at = now};
+  links_[peer] = {.opened = mark(), .run = runs_[host_of(peer)], .echoed_at = now};
 }
 
 void Links::receive(const Name& peer, const Pulse& pulse, Time now) {
@@ -13,19 +13,19 @@ void Links::receive(const Name& peer, const Pulse& pulse, Time now) {
   link.heard = pulse;
   link.heard_at = now;
   link.owes_echo |= pulse.wants_echo;
-  learn_session(peer, pulse.stance.session);
-  link.session = std::max(link.session, pulse.stance.session);
+  learn_run(peer, pulse.stance.run);
+  link.run = std::max(link.run, pulse.stance.run);
   if (pulse.echo <= link.echoed) return;
   link.echoed = pulse.echo;
-  // A link that does not show its peer's new session leads to the machine that was replaced. It must time out, and make way.
-  if (link.session == newest_session(host_of(peer))) link.echoed_at = now;
+  // A link that does not show its peer's new run leads to the machine that was replaced. It must time out, and make way.
+  if (link.run == newest_run(host_of(peer))) link.echoed_at = now;
   if (is_proven(link.opened)) proven_ = std::max(proven_, pulse.echo);
 }
 
 void Links::send_pulses(const Context& context, const Stance& stance) {
   for (auto& [peer, link] : links_) {
     Stance shown = stance;
-    if (!is_proven(link.opened)) shown.session = 0;
+    if (!is_proven(link.opened)) shown.run = 0;
     const bool wants_echo = link.sent.beat < marked_;
     const bool is_due = context.now - link.sent_at >= context.settings.heartbeat;
     if (!is_due && !wants_echo && !link.owes_echo && shown == link.sent.stance) continue;
@@ -49,7 +49,7 @@ void Links::keep_alive(const Context& context, const Name& peer) {
 void Links::note_round_trip(const Name& peer, Time time, Time timeout) {
   if (!is_open(peer) || time - last_round_trip(peer) >= timeout) return;
   Link& link = links_.at(peer);
-  if (link.session == newest_session(host_of(peer))) link.kept_at = std::max(link.kept_at, time);
+  if (link.run == newest_run(host_of(peer))) link.kept_at = std::max(link.kept_at, time);
 }
 
 // A new connection counts as opened only now, since it may have been made at any time after the request.
@@ -69,9 +69,9 @@ bool Links::trusts_any() const {
   return std::ranges::any_of(links_, [&](const auto& each) { return is_proven(each.second.opened); });
 }
 
-void Links::learn_session(const Name& peer, uint64_t session) {
-  uint64_t& newest = sessions_[host_of(peer)];
-  newest = std::max(newest, session);
+void Links::learn_run(const Name& peer, uint64_t run) {
+  uint64_t& newest = runs_[host_of(peer)];
+  newest = std::max(newest, run);
 }
 
 Names Links::peers() const {
@@ -83,8 +83,8 @@ Names Links::peers() const {
 bool Links::is_usable(const Name& peer) const {
   const auto found = links_.find(peer);
   if (found == links_.end() || !is_proven(found->second.opened)) return false;
-  const uint64_t session = found->second.heard.stance.session;
-  return session != 0 && session == sessions_.at(host_of(peer));
+  const uint64_t run = found->second.heard.stance.run;
+  return run != 0 && run == runs_.at(host_of(peer));
 }
 
 }  // namespace wharf::cluster

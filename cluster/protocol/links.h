@@ -3,7 +3,7 @@
 // A machine that is restored with its memory believes that it has forgotten nothing. But its peers have moved on,
 // or have timed out, so nothing new arrives on any link that it remembers. An echo on a trusted link therefore
 // proves that the node had not been restored when it sent that beat. A link is trusted once a beat from after its
-// opening is proven, or a session has begun since. Until then it carries only pulses.
+// opening is proven, or a run has begun since. Until then it carries only pulses.
 //
 // The connection to etcd is one more such link, whose answers are its echoes. So a node that outlives all its peers stays sure.
 #pragma once
@@ -40,9 +40,9 @@ class Links {
   void trust_all() { proven_ = beat_; }
   bool trusts_any() const;  // link to a peer
 
-  // Two machines may claim one name. Only the one with the newest session is listened to.
-  void learn_session(const Name& peer, uint64_t session);
-  uint64_t newest_session(const Name& host) const { return sessions_.at(host); }
+  // Two machines may claim one name. Only the one with the newest run is listened to.
+  void learn_run(const Name& peer, uint64_t run);
+  uint64_t newest_run(const Name& host) const { return runs_.at(host); }
 
   Names peers() const;
   bool is_open(const Name& peer) const { return links_.contains(peer); }
@@ -50,14 +50,14 @@ class Links {
     return std::max(last_answer(peer), links_.at(peer).kept_at);
   }
   Time last_answer(const Name& peer) const { return links_.at(peer).echoed_at; }  // by its state machine
-  // Whether both ends trust the link, and the peer's session is its newest.
+  // Whether both ends trust the link, and the peer's run is its newest.
   bool is_usable(const Name& peer) const;
   const Stance& stance_of(const Name& peer) const { return links_.at(peer).heard.stance; }
 
  private:
   struct Link {
-    uint64_t opened = 0;   // a beat
-    uint64_t session = 0;  // the peer's newest at the opening, or a later one that it has shown
+    uint64_t opened = 0;  // a beat
+    uint64_t run = 0;     // the peer's newest at the opening, or a later one that it has shown
     uint64_t echoed = 0;
     Time echoed_at{};
     Time kept_at{};  // by note_round_trip
@@ -75,7 +75,7 @@ class Links {
 
   std::map<Name, Link> links_;
   std::optional<EtcdLink> etcd_;
-  std::map<Name, uint64_t> sessions_;
+  std::map<Name, uint64_t> runs_;
   uint64_t beat_ = 0;
   uint64_t marked_ = 0;
   uint64_t proven_ = 0;

@@ -6,8 +6,8 @@ namespace {
 Names wanted_voters(const Context& context, const Record& record, const Leader& leader) {
   Names voters;
   size_t candidates = 0;
-  for (const auto& [name, member] : record.members) {
-    if (member.duty != Duty::vote) continue;
+  for (const auto& [name, peer] : record.peers) {
+    if (peer.duty != Duty::vote) continue;
     ++candidates;
     if (record.voters.contains(name) || leader.is_ready(context, name)) voters.insert(name);
   }
@@ -15,8 +15,8 @@ Names wanted_voters(const Context& context, const Record& record, const Leader& 
   // disks without it: two of two in place of two of three.
   const size_t quorum = majority_of(candidates);
   for (const Name& name : record.voters) {
-    const bool can_spare_one = voters.size() > 1 && majority_of(voters.size() - 1) >= quorum;
-    if (can_spare_one && leader.absence_of(context, name) > context.settings.absence) voters.erase(name);
+    const bool can_do_without_one = voters.size() > 1 && majority_of(voters.size() - 1) >= quorum;
+    if (can_do_without_one && leader.absence_of(context, name) > context.settings.absence) voters.erase(name);
   }
   const bool is_too_few =
       voters.empty() || majority_of(voters.size()) < std::min(quorum, majority_of(record.voters.size()));

@@ -10,11 +10,11 @@ namespace wharf::cluster {
 
 // What a node tells every peer about itself.
 struct Stance {
-  uint64_t session = 0;  // 0 until it trusts this link
+  uint64_t run = 0;  // 0 until it trusts this link
   uint64_t promise = 0;
   bool restless = false;  // it has waited long enough for a primary
   bool is_empty = false;  // it needs a copy before it could vote
-  // See resumption.cpp: its own session that it wants to resume, and those that it knows may have been.
+  // See resumption.cpp: its own run that it wants to resume, and those that it knows may have been.
   uint64_t lapsed = 0;
   std::vector<uint64_t> resumed;
 
@@ -33,40 +33,40 @@ struct Pulse {
 
 // From the primary. Without commits it is a heartbeat, and asks whether the standby holds `after`.
 struct Append {
-  uint64_t epoch = 0;
+  uint64_t term = 0;
   uint64_t round = 0;
   Point after;
   std::vector<Commit> commits;
   uint64_t kept = 0;
   uint64_t confirmed = 0;
   uint64_t last = 0;
-  uint64_t read_ticket = 0;  // the standby's readers up to this one need no more than `confirmed`
-  bool is_awaited = false;   // a reader waits for this round
+  uint64_t read_index = 0;  // the standby's readers up to this one need no more than `confirmed`
+  bool is_awaited = false;  // a reader waits for this round
 
   bool operator==(const Append&) const = default;
 };
 
 // One that is sent again says that the primary's bytes are arriving, though slowly.
 struct Ack {
-  uint64_t epoch = 0;
+  uint64_t term = 0;
   uint64_t round = 0;   // the highest heard
   Point matched;        // the standby's log is the primary's up to here
   uint64_t synced = 0;  // and durable up to here
-  uint64_t read_ticket = 0;
+  uint64_t read_index = 0;
   bool sure = false;
 
   bool operator==(const Ack&) const = default;
 };
 
 struct WantCopy {
-  uint64_t epoch = 0;
+  uint64_t term = 0;
   CopyWish wish;
 
   bool operator==(const WantCopy&) const = default;
 };
 
 struct Copy {
-  uint64_t epoch = 0;
+  uint64_t term = 0;
   CopyPart part;
 
   bool operator==(const Copy&) const = default;
@@ -90,19 +90,20 @@ struct Refusal {
 struct Voter {
   Name name;
   std::string address;
-  uint64_t session = 0;  // the newest that the relay knows of
+  uint64_t run = 0;  // the newest that the relay knows of
 
   bool operator==(const Voter&) const = default;
 };
 
-// A relay's answer to each Pulse from its spare (protocol/spare.h). It is empty unless the relay leads an open epoch, and it
+// A relay's answer to each Pulse from its fallback sender (protocol/fallback_sender.h). It is empty unless the relay leads an open term, and it
 // never leaves the host.
 struct Commission {
-  uint64_t session = 0;
-  Point first;  // the epoch's first commit
+  uint64_t run = 0;
+  Point first;  // the term's first commit
   std::vector<Voter> voters;
-  uint64_t proven = 0;   // a beat of the spare's
-  uint64_t awaited = 0;  // a beat of the relay's, which the spare echoes once it has proven a later one
+  uint64_t proven = 0;  // a beat of the fallback sender's
+  uint64_t awaited =
+      0;  // a beat of the relay's, which the fallback sender echoes once it has proven a later one
 
   bool operator==(const Commission&) const = default;
 };
@@ -135,15 +136,15 @@ struct Ping {
 using Message = std::variant<Pulse, Append, Ack, WantCopy, Copy, Refusal, Commission, WantPages, Condition,
                              Capacity, Ping>;
 
-// A spare goes by its host's name and an ending that no member's can have.
-inline Name spare_of(const Name& host) {
+// A fallback sender goes by its host's name and an ending that no member's can have.
+inline Name fallback_of(const Name& host) {
   return host + "+spare";
 }
-inline bool is_spare(const Name& peer) {
+inline bool is_fallback(const Name& peer) {
   return peer.ends_with("+spare");
 }
 inline Name host_of(const Name& peer) {
-  return is_spare(peer) ? peer.substr(0, peer.rfind('+')) : peer;
+  return is_fallback(peer) ? peer.substr(0, peer.rfind('+')) : peer;
 }
 
 }  // namespace wharf::cluster

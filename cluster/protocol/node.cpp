@@ -14,28 +14,28 @@ Node::Node(Name name, const Settings& settings, Engine& engine)
 
 void Node::connected(const Name& peer, Time now) {
   disconnected(peer);
-  if (peer != spare_of(name_))
+  if (peer != fallback_of(name_))
     links_.open(peer, now);  // which would be restored with it, and so proves nothing
 }
 
 void Node::receive(const Name& peer, const Message& message, Time now) {
   const Context context = context_at(now);
   const auto* pulse = std::get_if<Pulse>(&message);
-  if (pulse != nullptr && peer == spare_of(name_)) return commission_spare(context, *pulse);
+  if (pulse != nullptr && peer == fallback_of(name_)) return commission_fallback(context, *pulse);
   LinkedNode::receive(peer, message, now);
 }
 
 void Node::hear(const Name& peer, Time now) {
-  if (session_.follower && session_.follower->hear(context_at(now), peer, links_)) session_.calm_at = now;
+  if (run_.follower && run_.follower->hear(context_at(now), peer, links_)) run_.calm_at = now;
 }
 
 void Node::receive(const EtcdAnswer& answer, Time now) {
   const Context context = context_at(now);
   awaits_etcd_ = false;
-  const bool asked_for_session = std::exchange(asks_for_session_, false);
+  const bool asked_for_run = std::exchange(asks_for_run_, false);
   links_.hear_etcd(context, asked_at_beat_, answer.is_on_same_link);
   const auto is_older = [&](const Record& found) {
-    return found.epoch < record().epoch || found.sessions < record().sessions;
+    return found.term < record().term || found.runs < record().runs;
   };
   if (!answer.stored || is_older(answer.stored->record)) {
     etcd_retry_at_ = etcd_poll_at_ = now + settings_.heartbeat;
@@ -45,7 +45,7 @@ void Node::receive(const EtcdAnswer& answer, Time now) {
   }
   if (std::exchange(etcd_has_failed_, false)) complaint_.clear();
   learn(context, *answer.stored);
-  if (answer.changed && asked_for_session) begin_session(context, asked_at_beat_);
+  if (answer.changed && asked_for_run) begin_run(context, asked_at_beat_);
 }
 
 Output Node::step(Time now) {
@@ -53,43 +53,43 @@ Output Node::step(Time now) {
   if (now - complained_at_ >= trouble_lasts) complaint_.clear();
   check_history(context);
   check_links(context);
-  resume_session(context);
-  end_spare_if_outdated();
+  resume_run(context);
+  end_fallback_if_outdated();
   lead(context);
-  if (auto& follower = session_.follower) {
-    session_.sure = session_.sure || (session_.resumed_epoch == 0 && follower->has_caught_up(*engine_));
-    follower->step(context, session_.sure, links_.is_usable(follower->primary()));
+  if (auto& follower = run_.follower) {
+    run_.sure = run_.sure || (run_.resumed_term == 0 && follower->has_caught_up(*engine_));
+    follower->step(context, run_.sure, links_.is_usable(follower->primary()));
   }
-  if (auto& follower = session_.spare_follower)
-    follower->step(context, session_.sure, now - follower->heard_at() < 2 * settings_.heartbeat);
+  if (auto& follower = run_.fallback_follower)
+    follower->step(context, run_.sure, now - follower->heard_at() < 2 * settings_.heartbeat);
   ask_etcd(context);
   check_invariants();
 
-  // Pulses go first, since a peer ignores the rest until one has told it of this session.
+  // Pulses go first, since a peer ignores the rest until one has told it of this run.
   auto& messages = output_.messages;
   const auto others = std::ssize(messages);
-  links_.send_pulses(context, {.session = session_.id,
-                               .promise = session_.promise,
+  links_.send_pulses(context, {.run = run_.id,
+                               .promise = run_.promise,
                                .restless = is_restless(now),
                                .is_empty = !has_history_,
-                               .lapsed = session_to_resume(now),
+                               .lapsed = run_to_resume(now),
                                .resumed = {resumed_.begin(), resumed_.end()}});
   std::rotate(messages.begin(), messages.begin() + others, messages.end());
   return std::exchange(output_, {});
 }
 
 Status Node::status() const {
-  Status status{.session = session_.id,
-                .promise = session_.promise,
-                .sure = session_.sure,
-                .trouble = session_.parted.value_or(complaint_),
-                .has_parted = session_.parted.has_value()};
+  Status status{.run = run_.id,
+                .promise = run_.promise,
+                .sure = run_.sure,
+                .trouble = run_.parted.value_or(complaint_),
+                .has_parted = run_.parted.has_value()};
   status.reaches_etcd = !etcd_has_failed_;
-  if (session_.leader) {
-    session_.leader->describe(*engine_, status);
-  } else if (session_.follower) {
-    session_.follower->describe(*engine_, status);
-  } else if (session_.id != 0) {
+  if (run_.leader) {
+    run_.leader->describe(*engine_, status);
+  } else if (run_.follower) {
+    run_.follower->describe(*engine_, status);
+  } else if (run_.id != 0) {
     status.role = Role::electing;
   }
   return status;
@@ -99,13 +99,13 @@ bool Node::has_primary(Time now) const {
   const auto hears = [&](const std::optional<Follower>& follower) {
     return follower && now - follower->heard_at() < settings_.link_timeout;
   };
-  return session_.leader || hears(session_.follower) || hears(session_.spare_follower);
+  return run_.leader || hears(run_.follower) || hears(run_.fallback_follower);
 }
 
 Names Node::peers_to_dial() const {
   Names names;
-  const auto& members = record().members;
-  for (auto peer = members.find(name_); peer != members.end(); ++peer) {
+  const auto& peers = record().peers;
+  for (auto peer = peers.find(name_); peer != peers.end(); ++peer) {
     if (peer->first != name_ && !links_.is_open(peer->first)) names.insert(peer->first);
   }
   return names;
@@ -114,8 +114,8 @@ Names Node::peers_to_dial() const {
 void Node::dispatch(const Context& context, const Name& peer, const Message& message) {
   if (const auto* refusal = std::get_if<Refusal>(&message)) {
     complain(context, "'" + peer + "' refused this node: " + refusal->cause);
-    if (refusal->has_parted) session_.parted = complaint_;
-    if (session_.leader) session_.leader->was_refused(context, peer);
+    if (refusal->has_parted) run_.parted = complaint_;
+    if (run_.leader) run_.leader->was_refused(context, peer);
     return;
   }
   if (const auto* pulse = std::get_if<Pulse>(&message)) {
@@ -125,175 +125,174 @@ void Node::dispatch(const Context& context, const Name& peer, const Message& mes
   if (!links_.is_usable(peer)) return;
   promise(context, links_.stance_of(peer).promise);
 
-  auto& leader = session_.leader;
-  auto& follower = session_.follower;
+  auto& leader = run_.leader;
+  auto& follower = run_.follower;
   if (const auto* append = std::get_if<Append>(&message)) {
     follow(context, peer, *append);
   } else if (const auto* copy = std::get_if<Copy>(&message)) {
-    if (follower && copy->epoch == session_.promise) follower->receive(context, copy->part);
+    if (follower && copy->term == run_.promise) follower->receive(context, copy->part);
     check_history(context);  // before it hears of any election that began while it installed that copy
   } else if (const auto* ack = std::get_if<Ack>(&message)) {
-    if (leader && ack->epoch == session_.promise) leader->receive(context, peer, *ack, links_);
+    if (leader && ack->term == run_.promise) leader->receive(context, peer, *ack, links_);
   } else if (const auto* want = std::get_if<WantCopy>(&message)) {
-    if (leader && want->epoch == session_.promise) leader->receive(peer, *want);
+    if (leader && want->term == run_.promise) leader->receive(peer, *want);
   } else if (const auto* damaged = std::get_if<WantPages>(&message)) {
     if (leader) engine_->resend_pages(damaged->pages);
   }
 }
 
 void Node::follow(const Context& context, const Name& peer, const Append& append) {
-  if (append.epoch < session_.promise) return;
-  promise(context, append.epoch);
-  if (session_.resumed_epoch != 0 && session_.resumed_epoch != append.epoch) return;
-  auto& follower = is_spare(peer) ? session_.spare_follower : session_.follower;
-  if (session_.leader || (follower && follower->primary() != peer))
-    throw Refused("epoch " + std::to_string(append.epoch) + " has two primaries, so etcd has lost data");
+  if (append.term < run_.promise) return;
+  promise(context, append.term);
+  if (run_.resumed_term != 0 && run_.resumed_term != append.term) return;
+  auto& follower = is_fallback(peer) ? run_.fallback_follower : run_.follower;
+  if (run_.leader || (follower && follower->primary() != peer))
+    throw Refused("epoch " + std::to_string(append.term) + " has two primaries, so etcd has lost data");
   if (!follower) {
     follower.emplace(context, peer, append);
-    context.note("following '" + peer + "' in epoch " + std::to_string(append.epoch));
+    context.note("following '" + peer + "' in epoch " + std::to_string(append.term));
   }
-  session_.calm_at = context.now;
+  run_.calm_at = context.now;
   follower->receive(context, append);
 }
 
-void Node::commission_spare(const Context& context, const Pulse& pulse) {
-  if (std::exchange(spares_beat_, pulse.beat) != pulse.beat) beat_after_spares_ = links_.mark();
-  end_spare_if_outdated();
+void Node::commission_fallback(const Context& context, const Pulse& pulse) {
+  if (std::exchange(fallback_beat_, pulse.beat) != pulse.beat) beat_after_fallback_ = links_.mark();
+  end_fallback_if_outdated();
   Commission commission;
-  if (const auto& leader = session_.leader; leader && leader->is_open()) {
-    if (pulse.stance.session == session_.id && !links_.is_proven(pulse.echo)) links_.trust_until(pulse.echo);
-    commission = {.session = session_.id, .first = leader->first(), .awaited = links_.last_mark()};
-    if (links_.is_proven(beat_after_spares_)) commission.proven = spares_beat_;
+  if (const auto& leader = run_.leader; leader && leader->is_open()) {
+    if (pulse.stance.run == run_.id && !links_.is_proven(pulse.echo)) links_.trust_until(pulse.echo);
+    commission = {.run = run_.id, .first = leader->first(), .awaited = links_.last_mark()};
+    if (links_.is_proven(beat_after_fallback_)) commission.proven = fallback_beat_;
     for (const Name& name : leader->voters()) {
-      const uint64_t session = spares_sessions_[name] = links_.newest_session(name);
-      commission.voters.push_back({name, record().members.at(name).address, session});
+      const uint64_t run = fallback_runs_[name] = links_.newest_run(name);
+      commission.voters.push_back({name, record().peers.at(name).address, run});
     }
   }
-  context.send(spare_of(name_), std::move(commission));
+  context.send(fallback_of(name_), std::move(commission));
 }
 
-// A voter's new session may vote once it has what the log holds now. If the old one lives on, on another machine, what the spare
-// confirmed with it later would be lost. To tell the spare is not enough, since it may be paused before it reads that.
-void Node::end_spare_if_outdated() {
-  const auto is_newest = [&](const auto& each) { return links_.newest_session(each.first) == each.second; };
-  if (std::ranges::all_of(spares_sessions_, is_newest)) return;
-  engine_->end_spare();
-  spares_sessions_.clear();
+// A voter's new run may vote once it has what the log holds now. If the old one lives on, on another machine, what the fallback sender
+// confirmed with it later would be lost. To tell the fallback sender is not enough, since it may be paused before it reads that.
+void Node::end_fallback_if_outdated() {
+  const auto is_newest = [&](const auto& each) { return links_.newest_run(each.first) == each.second; };
+  if (std::ranges::all_of(fallback_runs_, is_newest)) return;
+  engine_->end_fallback();
+  fallback_runs_.clear();
 }
 
 void Node::close_link(const Name& peer) {
   links_.close(peer);
-  if (session_.leader) session_.leader->forget(peer);
+  if (run_.leader) run_.leader->forget(peer);
   // Another spare would count its rounds and beats anew.
-  if (auto& follower = session_.spare_follower; follower && follower->primary() == peer) follower.reset();
-  if (peer == spare_of(name_)) spares_beat_ = 0;
+  if (auto& follower = run_.fallback_follower; follower && follower->primary() == peer) follower.reset();
+  if (peer == fallback_of(name_)) fallback_beat_ = 0;
 }
 
-// An engine loses its history if an undo meets damage, or a copy fails part-way. No election may trust this session's report then.
+// An engine loses its history if an undo meets damage, or a copy fails part-way. No election may trust this run's report then.
 void Node::check_history(const Context& context) {
   const bool has_history = engine_->last() != Point();
-  if (std::exchange(has_history_, has_history) == has_history || session_.id == 0) return;
-  if (!has_history) return leave_session(context, "the database needs a fresh copy");
-  if (!session_.leader && !session_.follower)
-    leave_session(context, "its copy was installed during an election");
+  if (std::exchange(has_history_, has_history) == has_history || run_.id == 0) return;
+  if (!has_history) return leave_run(context, "the database needs a fresh copy");
+  if (!run_.leader && !run_.follower) leave_run(context, "its copy was installed during an election");
 }
 
 void Node::check_links(const Context& context) {
   for (const Name& peer : links_.peers()) {
-    if (record().members.contains(host_of(peer)) || stored_.revision == 0) {
+    if (record().peers.contains(host_of(peer)) || stored_.revision == 0) {
       close_if_silent(context, peer);
     } else {
       context.refuse(peer, "etcd has not listed it as a member");
       hang_up(peer);
     }
   }
-  if (session_.id == 0) return;
+  if (run_.id == 0) return;
   if (is_only_voter()) return links_.trust_all();
-  auto& since = session_.unlinked_since;
+  auto& since = run_.unlinked_since;
   if (links_.trusts_any() || links_.trusts_etcd(context)) return since.reset();
-  // Its spare's links may have outlasted a pause, and can then prove the new ones. A new session would need etcd.
+  // Its fallback sender's links may have outlasted a pause, and can then prove the new ones. A new run would need etcd.
   if (!since) since = context.now;
-  const bool has_spare = session_.leader && session_.leader->is_open() && spares_beat_ != 0;
-  if (has_spare && context.now - *since < settings_.silence) return;
+  const bool has_fallback = run_.leader && run_.leader->is_open() && fallback_beat_ != 0;
+  if (has_fallback && context.now - *since < settings_.silence) return;
   note_lapse();
-  end_session(context, "it has lost all its links");
+  end_run(context, "it has lost all its links");
 }
 
 void Node::learn(const Context& context, const StoredRecord& stored) {
   const Record& next = stored.record;
-  if (next.reports != record().reports || next.primary != record().primary) session_.calm_at = context.now;
+  if (next.reports != record().reports || next.primary != record().primary) run_.calm_at = context.now;
   if (stored.revision != stored_.revision) complaint_.clear();
   stored_ = stored;
-  for (const auto& [name, member] : next.members) links_.learn_session(name, member.session);
-  if (session_.id == 0) return;
+  for (const auto& [name, peer] : next.peers) links_.learn_run(name, peer.run);
+  if (run_.id == 0) return;
 
-  const auto self = next.members.find(name_);
-  if (self != next.members.end() && self->second.session == session_.id) return promise(context, next.epoch);
-  if (session_.resumed_epoch != 0) return leave_session(context, "etcd is back, so it begins a new one");
-  leave_session(context, self == next.members.end()
-                             ? "it was removed from the cluster"
-                             : "a later one has its name, so the machine was restored or has a twin");
+  const auto self = next.peers.find(name_);
+  if (self != next.peers.end() && self->second.run == run_.id) return promise(context, next.term);
+  if (run_.resumed_term != 0) return leave_run(context, "etcd is back, so it begins a new one");
+  leave_run(context, self == next.peers.end()
+                         ? "it was removed from the cluster"
+                         : "a later one has its name, so the machine was restored or has a twin");
 }
 
-// No earlier session can have promised more than etcd's epoch, so the promise needs no place on the disk.
-void Node::begin_session(const Context& context, uint64_t asked_at_beat) {
-  session_ = {.id = record().sessions};
-  has_had_session_ = true;
+// No earlier run can have promised more than etcd's term, so the promise needs no place on the disk.
+void Node::begin_run(const Context& context, uint64_t asked_at_beat) {
+  run_ = {.id = record().runs};
+  has_had_run_ = true;
   lapsed_.reset();
   links_.trust_until(asked_at_beat);
-  promise(context, record().epoch);
+  promise(context, record().term);
   // A primary sends before it syncs. To go on after a crash, it would give one number to two commits.
-  if (record().primary == name_) session_.spent_epoch = record().epoch;
+  if (record().primary == name_) run_.spent_term = record().term;
 }
 
-void Node::leave_session(const Context& context, const std::string& cause) {
-  for (const Name& peer : links_.peers()) hang_up(peer);  // a link serves one session
-  end_session(context, cause);
+void Node::leave_run(const Context& context, const std::string& cause) {
+  for (const Name& peer : links_.peers()) hang_up(peer);  // a link serves one run
+  end_run(context, cause);
 }
 
-void Node::end_session(const Context& context, const std::string& cause) {
+void Node::end_run(const Context& context, const std::string& cause) {
   set_writes(Writes::forbidden);
-  context.note("session " + std::to_string(session_.id) + " has ended: " + cause);
-  session_ = {};
+  context.note("session " + std::to_string(run_.id) + " has ended: " + cause);
+  run_ = {};
   links_.trust_until(0);
 }
 
-void Node::promise(const Context& context, uint64_t epoch) {
-  if (epoch <= session_.promise) return;
+void Node::promise(const Context& context, uint64_t term) {
+  if (term <= run_.promise) return;
   set_writes(Writes::forbidden);
-  session_ = {.id = session_.id,
-              .sure = session_.sure,
-              .resumed_epoch = session_.resumed_epoch,
-              .promise = epoch,
-              .promise_beat = links_.mark(),
-              .promised_at = context.now,
-              .calm_at = context.now};
-  if (epoch > record().epoch) etcd_poll_at_ = context.now;
+  run_ = {.id = run_.id,
+          .sure = run_.sure,
+          .resumed_term = run_.resumed_term,
+          .promise = term,
+          .promise_beat = links_.mark(),
+          .promised_at = context.now,
+          .calm_at = context.now};
+  if (term > record().term) etcd_poll_at_ = context.now;
 }
 
 void Node::lead(const Context& context) {
-  const uint64_t epoch = session_.promise;
-  auto& leader = session_.leader;
-  if (record().primary == name_ && record().epoch == epoch && session_.spent_epoch != epoch && is_whole()) {
-    session_.spent_epoch = epoch;
-    session_.sure = true;
-    leader.emplace(context, epoch, record().next_voters);
-    context.note("leading epoch " + std::to_string(epoch));
+  const uint64_t term = run_.promise;
+  auto& leader = run_.leader;
+  if (record().primary == name_ && record().term == term && run_.spent_term != term && is_whole()) {
+    run_.spent_term = term;
+    run_.sure = true;
+    leader.emplace(context, term, record().next_voters);
+    context.note("leading epoch " + std::to_string(term));
   }
   if (!leader) return;
   leader->step(context, links_, record().opened == leader->first());
   if (!leader->is_open()) return;
 
   // An heir wins only with the whole log, so writes stop for it, but not for longer than a failover would take.
-  session_.plan = plan_election(context, record(), *leader, hints_);
-  auto& since = session_.handing_over_since;
-  if (!session_.plan || session_.plan->primary == name_) {
+  run_.plan = plan_election(context, record(), *leader, hints_);
+  auto& since = run_.handing_over_since;
+  if (!run_.plan || run_.plan->primary == name_) {
     since.reset();
   } else if (!since) {
     since = context.now;
   }
   // An only voter would confirm commits that rest on its own disk alone.
-  if (leader->voters().size() == 1 || (session_.plan && session_.plan->voters.size() == 1))
+  if (leader->voters().size() == 1 || (run_.plan && run_.plan->voters.size() == 1))
     return set_writes(Writes::held);
   set_writes(!since || context.now - *since > settings_.silence ? Writes::allowed : Writes::forbidden);
 }
@@ -310,28 +309,28 @@ void Node::complain(const Context& context, const std::string& trouble) {
 }
 
 // Whether the node had not been restored when it made its promise. One that was may find in etcd a report, or an
-// office, that its session had earned with a longer log.
+// office, that its run had earned with a longer log.
 bool Node::is_whole() const {
-  return links_.is_proven(session_.promise_beat);
+  return links_.is_proven(run_.promise_beat);
 }
 
 // Such a node needs no link, since nobody else could make good what it has forgotten.
 bool Node::is_only_voter() const {
   const auto is_only = [&](const Names& voters) { return voters.size() == 1 && voters.contains(name_); };
-  return is_only(record().voters) && (!session_.leader || is_only(session_.leader->voters()));
+  return is_only(record().voters) && (!run_.leader || is_only(run_.leader->voters()));
 }
 
-// It grows with each epoch that fails to open, so that slow disks or a slow etcd still get a primary elected.
+// It grows with each term that fails to open, so that slow disks or a slow etcd still get a primary elected.
 Time Node::patience() const {
-  const uint64_t unopened = record().epoch - record().opened.epoch;
+  const uint64_t unopened = record().term - record().opened.term;
   return settings_.silence * (1 << std::min(unopened, patience_doublings_max));
 }
 
 // A member that is no voter so offers to become one.
 bool Node::is_restless(Time now) const {
-  if (session_.id == 0 || session_.leader) return false;
-  const bool has_waited = now - session_.calm_at >= patience();
-  return record().voters.contains(name_) ? has_waited : has_waited || !session_.follower;
+  if (run_.id == 0 || run_.leader) return false;
+  const bool has_waited = now - run_.calm_at >= patience();
+  return record().voters.contains(name_) ? has_waited : has_waited || !run_.follower;
 }
 
 }  // namespace wharf::cluster

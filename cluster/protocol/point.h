@@ -12,19 +12,19 @@ using Name = std::string;  // of a member, chosen by the operator
 
 // One commit, and the history that ends with it. All zeroes is the empty history.
 struct Point {
-  uint64_t epoch = 0;
+  uint64_t term = 0;
   uint64_t number = 0;
   // A checksum of the commit and of its parent's digest. A primary that is restored with its memory can give
-  // one epoch and number to a second commit, and only this tells the two apart.
+  // one term and number to a second commit, and only this tells the two apart.
   uint64_t digest = 0;
 
   bool operator==(const Point&) const = default;
   // The higher one wins an election.
-  std::pair<uint64_t, uint64_t> rank() const { return {epoch, number}; }
+  std::pair<uint64_t, uint64_t> rank() const { return {term, number}; }
 };
 
 inline std::string to_string(const Point& point) {
-  return "commit " + std::to_string(point.number) + " of epoch " + std::to_string(point.epoch);
+  return "commit " + std::to_string(point.number) + " of epoch " + std::to_string(point.term);
 }
 
 struct Commit {

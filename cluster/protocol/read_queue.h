@@ -4,21 +4,21 @@
 
 namespace wharf::cluster {
 
-// Readers' tickets that wait for a rising count, which is a round or a commit's number. It holds two waits. Later
-// tickets share the second and put it off, but never the first, so nobody starves.
+// Readers' read indexes that wait for a rising count, which is a round or a commit's number. It holds two waits. Later
+// read indexes share the second and put it off, but never the first, so nobody starves.
 class ReadQueue {
  public:
-  // Says whether the ticket is new.
-  bool add(uint64_t ticket, uint64_t needed) {
-    if (ticket <= newest_.ticket) return false;
-    newest_ = {ticket, needed};
-    if (oldest_.ticket == released_) oldest_ = newest_;
+  // Says whether the read index is new.
+  bool add(uint64_t read_index, uint64_t needed) {
+    if (read_index <= newest_.read_index) return false;
+    newest_ = {read_index, needed};
+    if (oldest_.read_index == released_) oldest_ = newest_;
     return true;
   }
 
   void reach(uint64_t count) {
-    while (oldest_.ticket != released_ && oldest_.needed <= count) {
-      released_ = oldest_.ticket;
+    while (oldest_.read_index != released_ && oldest_.needed <= count) {
+      released_ = oldest_.read_index;
       oldest_ = newest_;
     }
   }
@@ -27,7 +27,7 @@ class ReadQueue {
 
  private:
   struct Wait {
-    uint64_t ticket = 0;
+    uint64_t read_index = 0;
     uint64_t needed = 0;
   };
 

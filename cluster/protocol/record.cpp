@@ -6,22 +6,22 @@ namespace {
 constexpr size_t name_bytes_max = 64;
 constexpr const char* name_letters = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789._-";
 
-Member& member_of(Record& record, const Name& name) {
-  const auto found = record.members.find(name);
-  if (found == record.members.end()) throw Refused("the cluster has no member named '" + name + "'");
+Peer& peer_of(Record& record, const Name& name) {
+  const auto found = record.peers.find(name);
+  if (found == record.peers.end()) throw Refused("the cluster has no member named '" + name + "'");
   return found->second;
 }
 
 void check_address_is_free(const Record& record, const std::string& address) {
-  for (const auto& [other, member] : record.members) {
-    if (member.address == address)
+  for (const auto& [other, peer] : record.peers) {
+    if (peer.address == address)
       throw Refused(std::string(address).append(" is already the address of '").append(other) + "'");
   }
 }
 
 void check_another_may_vote(const Record& record, const Name& name) {
   const auto stays = [&](const auto& each) { return each.first != name && each.second.duty == Duty::vote; };
-  if (std::ranges::none_of(record.members, stays))
+  if (std::ranges::none_of(record.peers, stays))
     throw Refused("'" + name + "' is the last member that may vote; add another first");
 }
 
@@ -41,7 +41,7 @@ Names counted_reports(const Record& record) {
   size_t empty = 0;
   for (const auto& [name, report] : record.reports) {
     all.insert(name);
-    if (report.sure || record.members.at(name).vouched) sure.insert(name);
+    if (report.sure || record.peers.at(name).vouched) sure.insert(name);
     if (record.reports_empty_disk(name) && report.lost_end == Point()) ++empty;
   }
   const size_t majority = majority_of(record.voters.size());
@@ -59,15 +59,15 @@ void check_name(const Name& name) {
     throw Refused("a member's name is 1 to 64 letters, digits, dots, hyphens or underscores");
 }
 
-void Record::begin_session(const Name& name) {
-  Member& member = members.at(name);
-  member.session = ++sessions;
-  member.vouched = false;
+void Record::begin_run(const Name& name) {
+  Peer& peer = peers.at(name);
+  peer.run = ++runs;
+  peer.vouched = false;
   reports.erase(name);
 }
 
-void Record::raise_epoch() {
-  ++epoch;
+void Record::raise_term() {
+  ++term;
   reports.clear();
   primary.clear();
   next_voters = voters;
@@ -100,52 +100,52 @@ void Record::open(const Point& first) {
   opened = first;
   opener = primary;
   voters = next_voters;
-  for (auto& [name, member] : members) member.vouched = false;
+  for (auto& [name, peer] : peers) peer.vouched = false;
 }
 
 Record Record::found(const Name& name, const std::string& address, const Point& last) {
-  Record record{.opened = last, .voters = {name}, .epoch = last.epoch};
+  Record record{.opened = last, .voters = {name}, .term = last.term};
   record.add(name, address);
-  record.raise_epoch();
+  record.raise_term();
   return record;
 }
 
 void Record::add(const Name& name, const std::string& address, Duty duty) {
   check_name(name);
-  if (members.contains(name)) throw Refused("the cluster already has a member named '" + name + "'");
+  if (peers.contains(name)) throw Refused("the cluster already has a member named '" + name + "'");
   check_address_is_free(*this, address);
-  members[name] = {.address = address, .duty = duty};
+  peers[name] = {.address = address, .duty = duty};
   removed.erase(name);
 }
 
 // Another member may still be listed at that address, since hosts can trade them. A greeting names whom it is for.
 void Record::move(const Name& name, const std::string& address, Duty duty) {
-  Member& member = member_of(*this, name);
+  Peer& peer = peer_of(*this, name);
   if (duty != Duty::vote) check_another_may_vote(*this, name);
-  member.address = address;
-  if (member.duty != Duty::leave) member.duty = duty;
+  peer.address = address;
+  if (peer.duty != Duty::leave) peer.duty = duty;
 }
 
 void Record::remove(const Name& name) {
-  Member& member = member_of(*this, name);
+  Peer& peer = peer_of(*this, name);
   check_another_may_vote(*this, name);
-  member.duty = Duty::leave;
+  peer.duty = Duty::leave;
   removed.insert(name);
   if (preferred == name) preferred.clear();
 }
 
 void Record::switch_to(const Name& name) {
-  if (member_of(*this, name).duty != Duty::vote || !voters.contains(name))
+  if (peer_of(*this, name).duty != Duty::vote || !voters.contains(name))
     throw Refused("'" + name + "' is not a voter, or is leaving, so it cannot become the primary");
   preferred = name == primary ? Name() : name;
 }
 
 void Record::vouch_for(const Name& name) {
-  Member& member = member_of(*this, name);
+  Peer& peer = peer_of(*this, name);
   if (!reports.contains(name)) throw Refused("'" + name + "' is not waiting in an election");
   if (reports_empty_disk(name))
     throw Refused("'" + name + "' has an empty disk, so it has lost commits; see `wharf cluster promote`");
-  member.vouched = true;
+  peer.vouched = true;
 }
 
 }  // namespace wharf::cluster

@@ -25,35 +25,35 @@ bool most_of(const Names& voters, const auto& counts) {
 // What the operator wants of a member. The primary brings the voters into line with it.
 enum class Duty { vote, follow, leave };
 
-struct Member {
+struct Peer {
   std::string address;
   Duty duty = Duty::vote;
-  uint64_t session = 0;  // its newest
-  bool vouched = false;  // the operator says that this session's disk has lost nothing
+  uint64_t run = 0;      // its newest
+  bool vouched = false;  // the operator says that this run's disk has lost nothing
 
-  bool operator==(const Member&) const = default;
+  bool operator==(const Peer&) const = default;
 };
 
-// A voter's last commit, read after it had promised the record's epoch.
+// A voter's last commit, read after it had promised the record's term.
 struct Report {
   Point last;
-  bool sure = false;  // it holds whatever its earlier sessions helped to confirm
+  bool sure = false;  // it holds whatever its earlier runs helped to confirm
   Point lost_end;     // as in Engine. With one, a voter that has no log is a *witness*
 
   bool operator==(const Report&) const = default;
 };
 
 struct Record {
-  std::map<Name, Member> members;
-  uint64_t sessions = 0;  // how many have begun
+  std::map<Name, Peer> peers;
+  uint64_t runs = 0;  // how many have begun
 
-  // The last epoch that opened: its first commit, its primary and its voters.
+  // The last term that opened: its first commit, its primary and its voters.
   Point opened;
   Name opener;
   Names voters;
 
-  // The newest epoch, which may be the same.
-  uint64_t epoch = 0;
+  // The newest term, which may be the same.
+  uint64_t term = 0;
   std::map<Name, Report> reports;  // until the primary is named
   Name primary;
   Names next_voters;  // which become the voters when it opens
@@ -63,8 +63,8 @@ struct Record {
 
   bool operator==(const Record&) const = default;
 
-  void begin_session(const Name& name);
-  void raise_epoch();
+  void begin_run(const Name& name);
+  void raise_term();
   // Those who may name themselves. Empty until there are enough reports.
   Names winners() const;
   bool reports_empty_disk(const Name& name) const;  // of a voter that has reported

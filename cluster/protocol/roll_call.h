@@ -9,9 +9,9 @@ namespace wharf::cluster {
 
 struct Standing {
   bool leads = false;    // the operator has made it the primary
-  bool is_open = false;  // and its session is open
+  bool is_open = false;  // and its run is open
   bool is_sure = false;  // it has a database, which is not known to be an older one than it once had
-  uint64_t epoch = 0;    // these two are of its last commit, and 0 if it has none
+  uint64_t term = 0;     // these two are of its last commit, and 0 if it has none
   uint64_t number = 0;
 
   bool operator==(const Standing&) const = default;

@@ -11,8 +11,8 @@ namespace wharf::cluster {
 constexpr Time trouble_lasts = std::chrono::seconds(15);
 
 enum class Role {
-  joining,   // it has no session or, without etcd, no primary
-  electing,  // it knows no primary of the epoch that it has promised
+  joining,   // it has no run or, without etcd, no primary
+  electing,  // it knows no primary of the term that it has promised
   standby,
   opening,  // it is named, and its first commit is not yet confirmed
   primary,
@@ -27,7 +27,7 @@ struct StandbyStatus {
 
 struct Status {
   Role role = Role::joining;
-  uint64_t session = 0;
+  uint64_t run = 0;
   uint64_t promise = 0;
   bool sure = false;
   std::string trouble;  // its last complaint, while that may still hold

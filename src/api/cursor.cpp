@@ -13,7 +13,7 @@ txn::WorkspaceCursor& open(const std::unique_ptr<Cursor::State>& state) {
 txn::WorkspaceCursor& on_row(const std::unique_ptr<Cursor::State>& state) {
   txn::WorkspaceCursor& cursor = open(state);
   if (!cursor.valid()) {
-    fail(Errc::invalid_argument, state->owner->engine->pager().path(),
+    fail(Errc::invalid_argument, state->owner->engine->handle().path(),
          "the cursor is on no row; move it to one first, and check the result");
   }
   return cursor;

@@ -5,14 +5,14 @@
 #include "files/file_header.h"
 #include "files/quorum_file.h"
 #include "files/sqlite_neighbours.h"
-#include "pager/standby.h"
+#include "handle/standby.h"
 #include "platform/process.h"
 
 namespace wharf {
 
 void check_interrupted(Database& database) {
-  const Pager& pager = Database::State::engine_behind(database).pager();
-  pager.deadline().check_interrupted(pager.path(), "long work to end");
+  const Handle& handle = Database::State::engine_behind(database).handle();
+  handle.deadline().check_interrupted(handle.path(), "long work to end");
 }
 
 bool should_create_database(const std::filesystem::path& path) {
@@ -26,7 +26,7 @@ bool may_be_database(uint64_t file_bytes, const std::array<char, 16>& start) {
 }
 
 bool is_whole_without_log(Database& database) {
-  const FileSet& files = Database::State::engine_behind(database).pager().files();
+  const FileSet& files = Database::State::engine_behind(database).handle().files();
   return !read_file_header(files.main_reader()).value().needs_log();
 }
 
@@ -36,16 +36,16 @@ Snapshot snapshot_needing_no_host(Database& database) {
 }
 
 Snapshot snapshot_for_open(Database& database) {
-  const bool reads_locally = Database::State::engine_behind(database).pager().options().local_reads;
+  const bool reads_locally = Database::State::engine_behind(database).handle().options().local_reads;
   return reads_locally ? snapshot_needing_no_host(database) : database.snapshot();
 }
 
 Role presumed_role(Database& database) {
-  return role_of(Database::State::engine_behind(database).pager().log()).role;
+  return role_of(Database::State::engine_behind(database).handle().log()).role;
 }
 
 bool is_taking_copy(Database& database) {
-  return Database::State::engine_behind(database).pager().is_being_rewritten();
+  return Database::State::engine_behind(database).handle().is_being_rewritten();
 }
 
 std::shared_ptr<void> enter_lent_body(Database& database, bool is_rerun) {

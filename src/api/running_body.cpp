@@ -35,7 +35,7 @@ Note* running_notes() noexcept {
 }
 
 uint64_t current_fiber(txn::Engine& engine) {
-  const auto& ask = engine.pager().options().current_fiber;
+  const auto& ask = engine.handle().options().current_fiber;
   return ask ? ask() : 0;
 }
 
@@ -64,7 +64,7 @@ bool is_inside_update(txn::Engine& engine) {
 
 void check_outside_update(txn::Engine& engine) {
   if (!is_inside_update(engine)) return;
-  fail(Errc::invalid_argument, engine.pager().path(),
+  fail(Errc::invalid_argument, engine.handle().path(),
        "this thread is in the body of an update on the same database, and each rerun of it would commit "
        "again; write through the body's own transaction, or commit after the update",
        current_fiber(engine) == 0 ? " (with fibers, set Options::current_fiber)" : "");

@@ -3,9 +3,9 @@
 
 #include "base/hooks.h"
 #include "files/side_names.h"
-#include "pager/settle.h"
+#include "handle/settle.h"
 #include "platform/faults.h"
-#include "platform/lifeline.h"
+#include "platform/liveness_futex.h"
 #include "platform/output.h"
 #include "platform/per_thread.h"
 #include "shared/dying.h"
@@ -15,7 +15,7 @@ namespace {
 
 // What became of an engine, once its last reference has gone.
 struct Ending {
-  Pager::CloseFailure failure;
+  Handle::CloseFailure failure;
   platform::Atomic<uint32_t> is_over{};
 };
 
@@ -36,7 +36,7 @@ std::unique_ptr<txn::Engine> open_in_child(Location home, Options options, uint3
 }
 
 // What a close reports if `settle` fails.
-Pager::CloseFailure failure_of(const auto& settle) {
+Handle::CloseFailure failure_of(const auto& settle) {
   try {
     settle();
     return {};
@@ -46,13 +46,13 @@ Pager::CloseFailure failure_of(const auto& settle) {
 }
 
 std::optional<Ticket> last_unacknowledged(txn::Engine& engine) {
-  return engine.pager().outcomes().last_unacknowledged();
+  return engine.handle().outcomes().last_unacknowledged();
 }
 
 // The locks of a process outlast its ties to its children, and a close would take them for a live user's.
-void await_death(const Pager& pager, Incarnation opener) {
+void await_death(const Handle& handle, Incarnation opener) {
   std::ignore = outwait_the_dying([&] {
-    if (!pager.alive(opener)) return false;
+    if (!handle.alive(opener)) return false;
     reached("close.waits_for_the_opener");
     return true;
   });
@@ -60,15 +60,15 @@ void await_death(const Pager& pager, Incarnation opener) {
 
 // If an ancestor's session ended with deferred commits, a later ticket of the handle would vouch for them. Returns whether
 // it did. A forgotten ticket counts too, since a history that has forgotten any epoch cannot tell it from a lost one.
-bool inherit_loss(Pager& pager, Pager& ancestor) {
-  if (pager.log().is_followed() || pager.log().region().is_of_session(ancestor.incarnation())) return false;
+bool inherit_loss(Handle& handle, Handle& ancestor) {
+  if (handle.log().is_followed() || handle.log().region().is_of_session(ancestor.incarnation())) return false;
   const Ticket last = ancestor.outcomes().last_ticket();
-  if (!caught([&] { pager.find(last); }, Errc::outcome_unknown)) return false;
-  pager.outcomes().deferrals().add_lost(last);
+  if (!caught([&] { handle.find(last); }, Errc::outcome_unknown)) return false;
+  handle.outcomes().deferrals().add_lost(last);
   return true;
 }
 
-void report(const std::string& path, const Pager::CloseFailure& failure) {
+void report(const std::string& path, const Handle::CloseFailure& failure) {
   if (!failure.cause) return;
   try {
     std::rethrow_exception(failure.cause);
@@ -94,7 +94,7 @@ struct Database::State::Attached {
       : engine(opened.release(), [ending = ending](txn::Engine* last) {
           if (last->inherited()) return;
           platform::expect_faults();
-          last->pager().report_close_to(ending->failure);
+          last->handle().report_close_to(ending->failure);
           delete last;
           ending->is_over.store(1);
         }) {
@@ -118,7 +118,7 @@ struct Database::State::Attached {
   // Whether it, or one that it was forked from, has asked about the ticket that that ancestor lost.
   bool was_told_about(const txn::Engine* ancestor) const {
     if (std::ranges::count(losers, ancestor) != 0)
-      return !engine->pager().outcomes().deferrals().has_untold_loss();
+      return !engine->handle().outcomes().deferrals().has_untold_loss();
     return forked_from != nullptr && forked_from->was_told_about(ancestor);
   }
 
@@ -146,7 +146,7 @@ Database::State::State(const Location& location, const Options& options)
          " bytes is over the limit of ", limits::label_bytes_max, "; use a shorter one");
   }
   auto engine = std::make_unique<txn::Engine>(location, options);
-  home_ = Location(engine->pager().files().main());
+  home_ = Location(engine->handle().files().main());
   home_.path = platform::keep_across_forks(home_.path);
   reopen_options_.create = false;
   attached_.store(new Attached(std::move(engine)));
@@ -175,7 +175,7 @@ Database::State::~State() {
 // A process that has ended, as in daemon(3), has left its close to the child. That takes an engine, whose close finds
 // out who is last. A parent that lives closes for itself, so a worker's close costs nothing and cannot fail. Of an
 // earlier ancestor there is only a hint, so the locks have the last word on one that has deferred commits.
-Pager::CloseFailure Database::State::adopt_if_orphaned() {
+Handle::CloseFailure Database::State::adopt_if_orphaned() {
   const Attached* opener = attached_.load();
   const bool is_unused = opener->engine->inherited();
   if (!is_unused) opener = opener->forked_from;
@@ -192,15 +192,15 @@ Pager::CloseFailure Database::State::adopt_if_orphaned() {
     const platform::Path log = log_path(platform::resolve_path(home_.path));
     if (is_unused && !has_deferred && unsure.empty() && !platform::File::open(log, platform::Access::read))
       return {};
-    Pager& pager = engine()->pager();
-    for (txn::Engine* left : ended) await_death(pager, left->pager().incarnation());
+    Handle& handle = engine()->handle();
+    for (txn::Engine* left : ended) await_death(handle, left->handle().incarnation());
     for (txn::Engine* other : unsure) {
-      if (!pager.log().is_followed() && !pager.alive(other->pager().incarnation())) ended.push_back(other);
+      if (!handle.log().is_followed() && !handle.alive(other->handle().incarnation())) ended.push_back(other);
     }
     for (txn::Engine* left : ended) {
       const std::optional<Ticket> last = last_unacknowledged(*left);
       if (!last) continue;
-      if (Pager::CloseFailure failure = failure_of([&] { settle_ticket(pager, *last); }); failure.cause)
+      if (Handle::CloseFailure failure = failure_of([&] { settle_ticket(handle, *last); }); failure.cause)
         return failure;
     }
     return {};
@@ -221,7 +221,7 @@ const EnginePtr& Database::State::engine() {
   auto fresh = std::make_unique<Attached>(open_in_child(home_, reopen_options_, current->process));
   fresh->forked_from = current;
   for (txn::Engine* left : Attached::with_unconfirmed_commits(current)) {
-    if (!current->was_told_about(left) && inherit_loss(fresh->engine->pager(), left->pager()))
+    if (!current->was_told_about(left) && inherit_loss(fresh->engine->handle(), left->handle()))
       fresh->losers.push_back(left);
   }
   return (attached_.compare_exchange(current, fresh.get()) ? fresh.release() : attached_.load())
@@ -232,16 +232,16 @@ const EnginePtr& Database::State::engine() {
 void Database::State::close(std::shared_ptr<State> state) {
   if (!state) return;
   const std::string path = state->home_.path;
-  const Pager::CloseFailure adoption =
-      state.use_count() == 1 ? state->adopt_if_orphaned() : Pager::CloseFailure{};
+  const Handle::CloseFailure adoption =
+      state.use_count() == 1 ? state->adopt_if_orphaned() : Handle::CloseFailure{};
   EnginePtr engine = state->attached_.load()->engine;
   const std::shared_ptr<Ending> ending = state->attached_.load()->ending;
   if (engine->inherited()) return report(path, adoption);
   platform::expect_faults();
   state.reset();
-  Pager::CloseFailure flush;
+  Handle::CloseFailure flush;
   if (engine.use_count() != 1)
-    flush = failure_of([&] { settle_deferred(engine->pager(), engine->pager().deadline()); });
+    flush = failure_of([&] { settle_deferred(engine->handle(), engine->handle().deadline()); });
   engine.reset();
   report(path, adoption);
   report(path, ending->is_over.load() != 0 ? ending->failure : flush);

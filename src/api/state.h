@@ -35,7 +35,7 @@ struct [[gnu::visibility("hidden")]] Database::State {
  private:
   struct Attached;
 
-  Pager::CloseFailure adopt_if_orphaned();  // for the last copy, once
+  Handle::CloseFailure adopt_if_orphaned();  // for the last copy, once
 
   platform::Atomic<Attached*> attached_{};
   Location home_;  // for a forked child

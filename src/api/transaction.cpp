@@ -17,7 +17,7 @@ txn::Workspace& reading(const std::shared_ptr<Snapshot::State>& state) {
 txn::Workspace& writing(const std::shared_ptr<Snapshot::State>& state) {
   txn::Workspace& workspace = reading(state);
   if (workspace.mode() == txn::Mode::reading) {
-    fail(Errc::read_only, workspace.pager().path(), "a snapshot cannot write; begin a transaction");
+    fail(Errc::read_only, workspace.handle().path(), "a snapshot cannot write; begin a transaction");
   }
   return workspace;
 }
@@ -26,7 +26,7 @@ txn::Workspace& exclusive(const std::shared_ptr<Snapshot::State>& state, const c
   platform::expect_faults();
   txn::Workspace& workspace = writing(state);
   if (workspace.mode() != txn::Mode::exclusive)
-    fail(Errc::invalid_argument, workspace.pager().path(), call,
+    fail(Errc::invalid_argument, workspace.handle().path(), call,
          " is only for a transaction from begin_exclusive");
   return workspace;
 }
@@ -35,7 +35,7 @@ Ticket commit_and_end(const std::shared_ptr<Snapshot::State>& state, txn::Wait w
   platform::expect_faults();
   txn::Workspace& workspace = writing(state);
   if (state->in_update) {
-    fail(Errc::invalid_argument, workspace.pager().path(),
+    fail(Errc::invalid_argument, workspace.handle().path(),
          "the body of update must not commit; return from it instead");
   }
   state->close();
@@ -46,7 +46,7 @@ Ticket commit_and_end(const std::shared_ptr<Snapshot::State>& state, txn::Wait w
   if (workspace.writes().row_count() != 0) check_outside_update(engine);
   const WriteGate::Tenure tenure = workspace.lane().committer().tenure();
   const Ticket ticket = engine.watch([&] { return txn::commit(engine, workspace, wait); });
-  return wait == txn::Wait::deferred ? engine.pager().outcomes().give_out(ticket, tenure) : ticket;
+  return wait == txn::Wait::deferred ? engine.handle().outcomes().give_out(ticket, tenure) : ticket;
 }
 
 }  // namespace
@@ -56,7 +56,7 @@ void fail_ended(const char* what) {
 }
 
 void fail_inherited(const char* what, txn::Engine& engine) {
-  fail(Errc::invalid_argument, engine.pager().path(), "this ", what,
+  fail(Errc::invalid_argument, engine.handle().path(), "this ", what,
        " belongs to the parent process and does not survive fork; make a new one in the child");
 }
 
@@ -145,16 +145,16 @@ void Transaction::await_durable() {
   txn::Workspace& workspace = writing(state_);
   platform::expect_faults();
   workspace.leave_batch();
-  const Deadline deadline = workspace.pager().deadline();
-  settle_read(workspace.pager(), &workspace.lane().committer(), workspace.position(), deadline);
+  const Deadline deadline = workspace.handle().deadline();
+  settle_read(workspace.handle(), &workspace.lane().committer(), workspace.position(), deadline);
   workspace.check_was_latest(deadline);
 }
 
 void Transaction::await_durable(Table table, Bytes key) {
   txn::Workspace& workspace = writing(state_);
   workspace.leave_batch();
-  if (!workspace.is_row_as_at(workspace.pager().confirmed(), table, key)) return await_durable();
-  if (is_node(workspace.pager().log().region())) workspace.check_was_latest(workspace.pager().deadline());
+  if (!workspace.is_row_as_at(workspace.handle().confirmed(), table, key)) return await_durable();
+  if (is_node(workspace.handle().log().region())) workspace.check_was_latest(workspace.handle().deadline());
 }
 
 Savepoint Transaction::savepoint() {

@@ -125,11 +125,9 @@ Lookout::Sight FileFollower::hold_newest() {
 // An undo may be among the records that are skipped meanwhile, but within one epoch a number names one commit.
 bool FileFollower::await_confirmation(LogPoint last, std::unique_lock<platform::Mutex>& lock) {
   const Region& region = log_.region();
-  const auto epoch = [&] {
-    return node_settings(region).is_rewriting() ? 0 : region->node.epoch.load().value;
-  };
-  const uint64_t its_epoch = epoch();
-  if (its_epoch == 0) return false;
+  const auto term = [&] { return node_settings(region).is_rewriting() ? 0 : region->node.term.load().value; };
+  const uint64_t its_term = term();
+  if (its_term == 0) return false;
   const Deadline patience(std::min<platform::Nanos>(confirmation_patience, options_.timeout.count()));
   for (platform::Nanos nap = first_confirmation_nap; confirmed(region).position < last.position;
        nap += nap / 4) {
@@ -141,7 +139,7 @@ bool FileFollower::await_confirmation(LogPoint last, std::unique_lock<platform::
     lock.lock();
     advance({});
   }
-  return confirmed(region).commit >= last.commit && epoch() == its_epoch &&
+  return confirmed(region).commit >= last.commit && term() == its_term &&
          was_rewritten(region, last.position) == Rewritten::no;
 }
 
@@ -295,7 +293,7 @@ bool FileFollower::try_open_log(const FileHeader& header) {
 // again within a flush, so the end is checked at once after `at_end`.
 Replay FileFollower::follow(const LogSurvey& survey, const AtEnd& at_end) {
   Replay replay;
-  LogScanner scanner(log_file_.value(), survey, SegmentReader::Twin::if_needed);
+  LogScanner scanner(log_file_.value(), survey, SegmentReader::SecondCopy::if_needed);
   const auto on_record = [&](const StoredRecord& record) {
     reached_ = record.header.end();
     replay.tail.push_back({reached_, record.file_offset, {record.bytes.begin(), record.bytes.end()}});

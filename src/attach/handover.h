@@ -42,7 +42,7 @@ class Handover {
   std::optional<std::string> name_a_holder() const;
   void let_go() noexcept;  // once the handle's locks are dropped
 
-  // The rest are for a member, and are thread-safe. pager/tender.h calls them, and keeps the promise that
+  // The rest are for a member, and are thread-safe. handle/maintenance.h calls them, and keeps the promise that
   // platform::Door::answer asks for. A member that cannot answer can still be reached through /proc.
   void try_answer() noexcept;
   void stop_answering() noexcept;

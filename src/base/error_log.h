@@ -1,6 +1,6 @@
 // Where an error goes if no caller will hear of it, so that an operator can (docs/guide/monitoring.md).
 //
-// A handle's files, its Region and its Pager all have errors(), which leads to the shared memory (diag/recorder.h).
+// A handle's files, its Region and its Handle all have errors(), which leads to the shared memory (diag/recorder.h).
 #pragma once
 
 #include "base/fail.h"

@@ -19,7 +19,7 @@ struct Extent {
   uint64_t pack() const { return uint64_t{first} << 32 | count; }
 };
 
-// The two blocks of the main file that hold the same sheet (store/sheet.h).
+// The two blocks of the main file that hold the same metadata block (store/metadata_block.h).
 struct Copies {
   uint32_t first = 0;
   uint32_t second = 0;

@@ -1,4 +1,4 @@
-// Pages as the layers above the pager see them: numbered blocks of bytes that never change while held.
+// Pages as the layers above the handle see them: numbered blocks of bytes that never change while held.
 #pragma once
 
 #include <array>
@@ -14,7 +14,7 @@
 
 namespace wharf {
 
-// Pages 0 and 1 are the pager's own. Page 2 is where the layers above start: in a new database its body
+// Pages 0 and 1 are the handle's own. Page 2 is where the layers above start: in a new database its body
 // is all zeros. They allocate every higher number themselves.
 using PageId = uint32_t;
 inline constexpr PageId first_user_page = 2;
@@ -22,7 +22,7 @@ inline constexpr uint32_t page_bytes_min = 512;
 inline constexpr uint32_t page_bytes_max = 16384;
 inline constexpr uint32_t segment_pages_min = 32;  // so every segment starts at a multiple of this many pages
 
-// The start of every page. The pager fills it in; the rest of the page is the body.
+// The start of every page. The handle fills it in; the rest of the page is the body.
 struct PageHeader {
   uint32_t older;  // 0 in a sound page. Format 1 linked old versions here
   PageId id;

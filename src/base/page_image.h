@@ -1,4 +1,4 @@
-// The pager's view of a page's bytes.
+// The handle's view of a page's bytes.
 #pragma once
 
 #include <algorithm>

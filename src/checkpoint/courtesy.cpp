@@ -15,16 +15,16 @@ using platform::Nanos;
 constexpr double nanos_per_byte = 12;
 constexpr uint64_t bytes_per_request = 32 << 10;  // what the request itself costs it
 constexpr double haste_per_lag = 20;
-constexpr Nanos step_max = 30 * platform::millisecond;  // after which the lag is out of date
+constexpr Nanos slice_max = 30 * platform::millisecond;  // after which the lag is out of date
 constexpr Nanos nap_min = 50 * microsecond;
 constexpr Nanos nap_max = platform::millisecond;
 constexpr Nanos offer_interval = 30 * microsecond;
 
 }  // namespace
 
-void Courtesy::begin_step(double lag) {
+void Courtesy::begin_slice(double lag) {
   haste_ = 1 + haste_per_lag * std::max(lag, 0.0);
-  if (region_->flush.has_resident.get() != 0) until_ = platform::now() + step_max;
+  if (region_->flush.has_flush_thread.get() != 0) until_ = platform::now() + slice_max;
 }
 
 bool Courtesy::applies(Nanos now) const {

@@ -1,5 +1,5 @@
 // Blocks that a compaction has set out to give back are *doubtful*: its call may come at any time, and it may die just
-// after. They count as no room, and no piece takes them, until that is over and they have been allocated again.
+// after. They count as no room, and no step takes them, until that is over and they have been allocated again.
 #pragma once
 
 #include "base/extent.h"

@@ -19,12 +19,12 @@ constexpr uint32_t long_step_doublings = 3;
 Fence::Fence(const Log& log, const FileSet& files, const OwnSlot& slot)
     : region_(log.region()), files_(files), turn_(region_->checkpoint.turn, slot.index()) {}
 
-// A holder that waits for the disk is as silent as a paused one, and a takeover would waste its piece. So we
+// A holder that waits for the disk is as silent as a paused one, and a takeover would waste its step. So we
 // first queue at the disk behind it. If a live one is displaced all the same, every holder asks for twice
 // the patience until there is a new root.
 bool Fence::try_take(platform::Nanos patience) {
   // Processes may disagree on the time, and two that each took the other for stalled would never finish a
-  // piece.
+  // step.
   if (!was_displaced_) turn_.share_sighting(region_->checkpoint.turn_sighted);
   if (turn_.wait_left(patience) > 0) {
     if (turn_.stalled_for() < patience || !holder_is_dead()) return false;
@@ -50,7 +50,7 @@ bool Fence::try_take(platform::Nanos patience) {
   // A rival may have checked the fence and be about to order its root, over blocks that we will take for
   // free.
   fence_committers(region_);
-  // A piece could not go around a truncate, and would take that for a full disk.
+  // A step could not go around a truncate, and would take that for a full disk.
   must_wait_ = is_being_shortened(region_);
   if (!must_wait_) return true;
   reached("checkpoint.waits_for_truncate");
@@ -59,7 +59,7 @@ bool Fence::try_take(platform::Nanos patience) {
 }
 
 // The patience that a holder has asked for, which may be a second, is not owed to a dead one. A newcomer may have its
-// slot by now. A wrong answer costs a live holder its piece, and no more.
+// slot by now. A wrong answer costs a live holder its step, and no more.
 bool Fence::holder_is_dead() const {
   const std::optional<uint32_t> slot = Lease::holder(turn_.last_seen());
   const Pair taker = region_->checkpoint.turn_taker.load();
@@ -104,7 +104,7 @@ void Fence::renew_for_long_step() {
 void Fence::check() {
   renew();
   if (region_->checkpoint.sweep.fence.load() == number_) return;
-  reached("piece.fenced_off");
+  reached("checkpoint_step.fenced_off");
   throw Overtaken{};
 }
 

@@ -11,7 +11,7 @@ namespace wharf {
 
 class GroupReader {
  public:
-  GroupReader(RootWriter& piece, const Snapshots& snapshots) : piece_(piece), snapshots_(snapshots) {}
+  GroupReader(RootWriter& step, const Snapshots& snapshots) : step_(step), snapshots_(snapshots) {}
 
   // A bit for each page of which `newer` leaves a reader in need of older versions.
   uint64_t pages_needed(const GroupVersions& newer) const;
@@ -41,7 +41,7 @@ class GroupReader {
   std::optional<ByteSpan> read_ahead(Window& window, Place place);
   bool read(uint64_t offset, uint64_t size, const std::function<bool()>& is_sound);
 
-  RootWriter& piece_;
+  RootWriter& step_;
   const Snapshots& snapshots_;
   Buffer bytes_;
   std::array<Window, level_count> windows_;

@@ -15,7 +15,7 @@ constexpr uint64_t unshared_bytes_max = 128 << 20;  // a commit waits for the co
 constexpr uint64_t bytes_for_a_name = 512 << 10;    // left free for the rename of a new file
 
 // Up to an image's worth more is for the file system's own records, and for the page or two that an erase can add.
-uint64_t spare_bytes_for(uint32_t page_bytes, uint32_t segment_bytes, PageId pages) {
+uint64_t headroom_bytes_for(uint32_t page_bytes, uint32_t segment_bytes, PageId pages) {
   const Grid grid(page_bytes, segment_bytes);
   return grid.offset_of_block(grid.blocks_for(least_log_bytes(page_bytes, segment_bytes, pages)) +
                               std::min(pages + grid.group_pages / 2, grid.group_pages));
@@ -33,8 +33,9 @@ uint64_t allocate_first_reserve(const platform::File& file) {
     const uint64_t bytes =
         grid.offset_of_block(
             blocks_needed(grid, root.full_images, root.end, root.used_groups, root.page_limit) - root.end) +
-        spare_bytes_for(grid.page_bytes, header.identity.segment_bytes,
-                        std::min<uint64_t>(root.page_limit, uint64_t{root.used_groups} * grid.group_pages));
+        headroom_bytes_for(
+            grid.page_bytes, header.identity.segment_bytes,
+            std::min<uint64_t>(root.page_limit, uint64_t{root.used_groups} * grid.group_pages));
     full_size = grid.offset_of_block(root.end) + bytes;
     const uint64_t room = std::max(file.disk_room(), bytes_for_a_name) - bytes_for_a_name;
     if (room >= bytes / 2) file.allocate(grid.offset_of_block(root.end), std::min(room, bytes));
@@ -42,25 +43,25 @@ uint64_t allocate_first_reserve(const platform::File& file) {
   return full_size;
 }
 
-void count_on_spare(const Region& region, const FileSet& files) {
+void count_on_headroom(const Region& region, const FileSet& files) {
   const platform::FileStatus status = files.main().status();
   const uint64_t needed =
       grid_of(region).offset_of_block(blocks_needed(region)) +
       least_log_bytes(region.page_bytes(), region.header().segment_bytes, stored_pages(region));
   if (std::min(status.size, status.allocated) >= needed && files.main().disk_room() >= roomy_disk_bytes)
-    region->segments.has_spare.set(1);
+    region->segments.has_headroom.set(1);
 }
 
-uint64_t spare_bytes(const Region& region) {
-  return spare_bytes_for(region.page_bytes(), region.header().segment_bytes, stored_pages(region));
+uint64_t headroom_bytes(const Region& region) {
+  return headroom_bytes_for(region.page_bytes(), region.header().segment_bytes, stored_pages(region));
 }
 
-platform::ByteRange spare_range(const Region& region, const FileSet& files) {
+platform::ByteRange headroom_range(const Region& region, const FileSet& files) {
   return {std::min(grid_of(region).offset_of_block(blocks_needed(region)), files.main().status().size),
-          spare_bytes(region)};
+          headroom_bytes(region)};
 }
 
-void allocate_spare(const platform::File& file, platform::ByteRange range) {
+void allocate_headroom(const platform::File& file, platform::ByteRange range) {
   for (uint64_t at = range.offset, step = range.size; at < range.end() && step >= cache_page_bytes;) {
     const uint64_t bytes = std::min(step, range.end() - at);
     if (caught([&] { file.allocate(at, bytes); }, Errc::no_space)) {
@@ -71,7 +72,7 @@ void allocate_spare(const platform::File& file, platform::ByteRange range) {
   }
 }
 
-platform::ByteRange lend_spare_for_names(const platform::File& file, const FileHeader& header) {
+platform::ByteRange lend_headroom_for_names(const platform::File& file, const FileHeader& header) {
   const Grid grid(header.identity.page_bytes, header.identity.segment_bytes);
   const std::optional<Root> root = read_root(file, grid, header.closed.root);
   if (!root) return {};
@@ -81,7 +82,7 @@ platform::ByteRange lend_spare_for_names(const platform::File& file, const FileH
       blocks_needed(grid, root->full_images, root->end, root->used_groups, root->page_limit, UINT64_MAX));
   platform::ByteRange lent{before.size, 0};
   file.errors().attempt("checkpoint.give_back", [&] {
-    // The file may end with a hole, since a spare is put back as low as it can lie.
+    // The file may end with a hole, since headroom is put back as low as it can lie.
     while (lent.size < bytes_for_a_name && lent.offset > least) {
       lent.offset -= std::min(lent.offset - least, bytes_for_a_name - lent.size);
       file.discard(lent.offset, before.size - lent.offset);
@@ -92,32 +93,32 @@ platform::ByteRange lend_spare_for_names(const platform::File& file, const FileH
   return lent;
 }
 
-void restore_spare(const Region& region, const FileSet& files) {
+void restore_headroom(const Region& region, const FileSet& files) {
   region.errors().attempt("checkpoint.reserve", [&] {
-    allocate_spare(files.main(), spare_range(region, files));
+    allocate_headroom(files.main(), headroom_range(region, files));
     sync_allocation(region, files);
   });
 }
 
-// The last session's closer may be late, and put the spare back after this one has taken it.
-bool has_spare(const Region& region, const FileSet& files) {
+// The last session's closer may be late, and put the headroom back after this one has taken it.
+bool has_headroom(const Region& region, const FileSet& files) {
   const platform::FileStatus status = files.main().status();
-  const bool is_lent = region->checkpoint.room.spare_is_lent.get() != 0;
-  return spare_range(region, files).offset <
+  const bool is_lent = region->checkpoint.room.headroom_is_lent.get() != 0;
+  return headroom_range(region, files).offset <
          (is_lent ? std::min(status.size, status.allocated) : status.size);
 }
 
-// The free blocks that tight pieces have left below the end make up for it.
-void complete_spare(const Region& region, const FileSet& files) {
+// The free blocks that tight steps have left below the end make up for it.
+void complete_headroom(const Region& region, const FileSet& files) {
   const uint64_t bytes = files.main().status().allocated + files.side().log().status().allocated;
   const uint64_t wanted =
-      blocks_needed(region, Reserve::whole) + grid_of(region).blocks_for(spare_bytes(region));
+      blocks_needed(region, Reserve::whole) + grid_of(region).blocks_for(headroom_bytes(region));
   region->checkpoint.room.reserve_lent.set(wanted - std::min(wanted, bytes / region.page_bytes()));
 }
 
 void unshare_blocks(const Region& region, const FileSet& files) {
   region.errors().attempt("checkpoint.reserve", [&] {
-    const uint64_t bytes = std::min(files.main().status().size, spare_range(region, files).end());
+    const uint64_t bytes = std::min(files.main().status().size, headroom_range(region, files).end());
     if (bytes <= unshared_bytes_max && files.main().disk_room() >= bytes + roomy_disk_bytes)
       files.main().unshare(bytes);
   });

@@ -48,7 +48,7 @@ class LogKeeper {
   // Flushes the log, and returns its end unless a commit lies between `horizon` and there.
   std::optional<LogPoint> end_without_commits(LogPosition horizon, const Deadline& deadline);
 
-  // Stops the background thread for good. A handle that has seen a sweep fall due makes one piece of it, or
+  // Stops the background thread for good. A handle that has seen a sweep fall due makes one step of it, or
   // short-lived writers would never finish any.
   void stop(const Deadline& deadline);
   void keep_lead_of_zeros() const { filler_.keep_lead(); }
@@ -57,7 +57,7 @@ class LogKeeper {
   struct Tools;
   Tools& tools();  // under mutex_
   std::optional<platform::Nanos> background_step();
-  CheckpointStep sweep_step(Sweeper& sweeper, const Deadline& deadline);
+  SweepSlice sweep_slice(Sweeper& sweeper, const Deadline& deadline);
   platform::Nanos time_to_stand_back(platform::Nanos now);
   LogPosition reachable(LogPosition wanted, const Deadline& deadline);
   void trim(Tools& tools, bool idle);
@@ -83,7 +83,7 @@ class LogKeeper {
   uint64_t records_before_ = 0;      // that
   Stint stint_;
   std::optional<platform::Nanos> turn_free_since_;  // while it stands back
-  platform::Nanos next_step_ = 0;                   // of the sweep
+  platform::Nanos next_slice_ = 0;                  // of the sweep
   platform::Nanos next_trim_ = 0;
   SegmentFiller filler_;
   Worker worker_;

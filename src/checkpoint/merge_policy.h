@@ -5,8 +5,8 @@
 // rewrite would cost, whatever snapshots are open.
 #pragma once
 
+#include "store/delta_buffers.h"
 #include "store/line.h"
-#include "store/trays.h"
 
 namespace wharf {
 
@@ -40,14 +40,14 @@ bool is_crowded(const ZoneSizes& zone, uint64_t added_per_group, Effort effort =
 uint32_t choose_level(const ZoneSizes& zone, std::array<uint32_t, level_count>& credits, uint64_t noise,
                       Effort effort = Effort::full);
 
-// A zone's changes go in its tray if they are few for the leaves of the map that they would change. Small files and
+// A zone's changes go in its delta buffer if they are few for the leaves of the map that they would change. Small files and
 // short sweeps gain too little from that to be worth a slower read.
-bool may_use_trays(const Grid& grid, PageId page_limit, uint64_t changed_pages);
+bool may_use_delta_buffers(const Grid& grid, PageId page_limit, uint64_t changed_pages);
 uint64_t sparse_bytes_max(const Grid& grid, uint32_t leaves);
 // Whether its groups' versions should go to their lines now.
-bool is_full(const Tray& tray, uint32_t number, const Grid& grid, PageId page_limit);
-// Returns how many of its sheaves stay as they are. The others are merged with the new one. It sets their credits.
-size_t choose_sheaves(Tray& tray, uint64_t added_bytes, const Grid& grid, uint64_t noise);
+bool is_full(const DeltaBuffer& delta_buffer, uint32_t number, const Grid& grid, PageId page_limit);
+// Returns how many of its delta runs stay as they are. The others are merged with the new one. It sets their credits.
+size_t choose_delta_runs(DeltaBuffer& delta_buffer, uint64_t added_bytes, const Grid& grid, uint64_t noise);
 
 // Each counts the bundle that would be written now.
 struct GroupSizes {

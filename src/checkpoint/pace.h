@@ -20,7 +20,7 @@ constexpr uint64_t request_cost(uint64_t bytes) {
   return std::max<uint64_t>(bytes, 64 << 10);
 }
 
-// A sweep's last step that wrote.
+// A sweep's last slice that wrote.
 struct LastWrite {
   double share_due = 0;  // when it began
   uint64_t cost = 0;

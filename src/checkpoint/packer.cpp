@@ -18,37 +18,37 @@ constexpr int rounds_max = 7;      // of moving. Sweeps may undo some of each
 constexpr int sliding_rounds = 4;  // the first. What slides may go up past the end, and come down in the next
 constexpr uint32_t slack_share = 32;  // of the blocks in use: so many may stay free below the end
 constexpr uint32_t slack_images = 2;
-constexpr uint32_t sheets_per_piece_min = 512;
+constexpr uint32_t metadata_blocks_per_step_min = 512;
 constexpr uint32_t segment_bytes_per_root = cache_page_bytes;  // with the padding of its flush
 
-uint32_t groups_of(Piece& piece) {
-  return piece.grid().group_of(piece.root().page_limit - 1) + 1;
+uint32_t groups_of(CheckpointStep& step) {
+  return step.grid().group_of(step.root().page_limit - 1) + 1;
 }
 
-uint64_t end_of(Piece& piece, uint32_t group) {
-  const Grid& grid = piece.grid();
-  const Line line = piece.map().line(group);
+uint64_t end_of(CheckpointStep& step, uint32_t group) {
+  const Grid& grid = step.grid();
+  const Line line = step.map().line(group);
   ExtentSet blocks = blocks_of({&line, 1}, grid);
-  for (const Sheaf& sheaf : piece.trays().at(tray_of(grid, group))) {
-    for (const Extent copy : sheaf.extents(grid)) {
-      if (sheaf.has(group)) blocks.add(copy);
+  for (const DeltaRun& delta_run : step.delta_buffers().at(delta_buffer_of(grid, group))) {
+    for (const Extent copy : delta_run.extents(grid)) {
+      if (delta_run.has(group)) blocks.add(copy);
     }
   }
   return blocks.last().value_or(Extent{}).end();
 }
 
 // On a full disk a hole cannot be written, and need not be.
-void write_zeros(Piece& piece, Extent blocks, ByteSpan zeros) {
-  const uint64_t bytes = piece.grid().offset_of_block(blocks.count);
+void write_zeros(CheckpointStep& step, Extent blocks, ByteSpan zeros) {
+  const uint64_t bytes = step.grid().offset_of_block(blocks.count);
   const std::optional<Error> error =
-      caught([&] { piece.overwrite(blocks, zeros.first(bytes)); }, Errc::no_space);
+      caught([&] { step.overwrite(blocks, zeros.first(bytes)); }, Errc::no_space);
   if (!error) return;
   reached("compact.no_room_for_zeros");
   std::vector<char> found(bytes);
-  piece.file().read(piece.grid().offset_of_block(blocks.first), found);
+  step.file().read(step.grid().offset_of_block(blocks.first), found);
   if (all_zeros(found)) return;
   if (blocks.count == 1) throw Error(*error);
-  for (uint32_t block = blocks.first; block < blocks.end(); ++block) write_zeros(piece, {block, 1}, zeros);
+  for (uint32_t block = blocks.first; block < blocks.end(); ++block) write_zeros(step, {block, 1}, zeros);
 }
 
 struct Plan {
@@ -58,25 +58,25 @@ struct Plan {
 
 // What lies past the goal goes into the holes below. But holes that are too short for an image only close if
 // everything after them slides down, so that begins where they add up to the slack.
-std::optional<Plan> plan_moves(Piece& piece, bool may_slide) {
-  const Grid& grid = piece.grid();
-  const std::vector<Extent> free = piece.free_extents();
-  const uint32_t used = piece.root().end - ExtentSet(free).block_count();
+std::optional<Plan> plan_moves(CheckpointStep& step, bool may_slide) {
+  const Grid& grid = step.grid();
+  const std::vector<Extent> free = step.free_extents();
+  const uint32_t used = step.root().end - ExtentSet(free).block_count();
   const uint32_t slack = used / slack_share + slack_images * grid.group_pages;
   Plan plan{used + slack};
-  if (piece.root().end <= plan.goal) return std::nullopt;
+  if (step.root().end <= plan.goal) return std::nullopt;
   uint32_t from = plan.goal;
   uint32_t wasted = 0;
   for (const Extent hole : free) {
     wasted += hole.count % grid.group_pages;
     if (may_slide && wasted > slack) from = std::min(from, hole.first);
   }
-  if (!may_slide && used + wasted == piece.root().end) return std::nullopt;  // no hole would take an image
+  if (!may_slide && used + wasted == step.root().end) return std::nullopt;  // no hole would take an image
   std::vector<std::pair<uint64_t, uint32_t>> by_place;
-  for (uint32_t group = 0; group < groups_of(piece); ++group) {
-    if (const uint64_t end = end_of(piece, group); end > from) by_place.emplace_back(end, group);
+  for (uint32_t group = 0; group < groups_of(step); ++group) {
+    if (const uint64_t end = end_of(step, group); end > from) by_place.emplace_back(end, group);
   }
-  piece.show_progress();
+  step.show_progress();
   std::ranges::sort(by_place);
   for (const auto& [end, group] : by_place) plan.groups.push_back(group);
   return plan;
@@ -97,12 +97,12 @@ uint32_t Packer::file_blocks() const {
   return std::min<uint64_t>(grid().blocks_for(tools_.writer.status().size), UINT32_MAX);
 }
 
-uint32_t Packer::piece_blocks() const {
-  return grid().blocks_for(uint64_t{segments_per_piece} * region_.header().segment_bytes);
+uint32_t Packer::step_blocks() const {
+  return grid().blocks_for(uint64_t{segments_per_step} * region_.header().segment_bytes);
 }
 
 // A sweep that is due goes first, since commits may be waiting for it. `work` may run more than once.
-void Packer::with_piece(const std::function<void(Piece&)>& work) {
+void Packer::with_step(const std::function<void(CheckpointStep&)>& work) {
   Deadline deadline = caller_.deadline();
   for (bool first = true;; first = false) {
     const bool due = pace(current_load(log_)).due;
@@ -111,23 +111,23 @@ void Packer::with_piece(const std::function<void(Piece&)>& work) {
       keeper_.raise_horizon(horizon + 1, deadline);
       deadline.restart();
     }
-    const auto work_between_sweeps = [&](Piece& piece) {
-      if (piece.root().target != piece.root().horizon) return false;
-      work(piece);
+    const auto work_between_sweeps = [&](CheckpointStep& step) {
+      if (step.root().target != step.root().horizon) return false;
+      work(step);
       return true;
     };
-    if (try_piece(deadline, work_between_sweeps)) return;
+    if (try_step(deadline, work_between_sweeps)) return;
   }
 }
 
 // False, after a nap, if another has the turn, or `work` says so.
-bool Packer::try_piece(const Deadline& deadline, const std::function<bool(Piece&)>& work) {
+bool Packer::try_step(const Deadline& deadline, const std::function<bool(CheckpointStep&)>& work) {
   Load load = current_load(log_);
   load.awaited = true;  // by our caller, so a holder that has stopped gets little patience
   if (tools_.fence.try_take(pace(load).patience)) {
     const ScopeExit release([&]() noexcept { tools_.fence.release(); });
     try {
-      if (Piece piece(tools_, deadline); work(piece)) return true;
+      if (CheckpointStep step(tools_, deadline); work(step)) return true;
     } catch (const Overtaken&) {
       reached("compact.overtaken");
     }
@@ -138,7 +138,7 @@ bool Packer::try_piece(const Deadline& deadline, const std::function<bool(Piece&
 }
 
 // On a full disk it is made as a sweep's would be. False if it would move things up into the reserve.
-bool Packer::publish_piece(Change change, const std::function<void(Piece&, bool tight)>& work) {
+bool Packer::publish_step(Change change, const std::function<void(CheckpointStep&, bool tight)>& work) {
   // Only a sweep frees the log that roots take, and there may be no commit to start one.
   if (++roots_ % (region_.header().segment_bytes / segment_bytes_per_root) == 0)
     keeper_.checkpoint(caller_.deadline());
@@ -147,8 +147,8 @@ bool Packer::publish_piece(Change change, const std::function<void(Piece&, bool 
   std::optional<LogPosition> tried_at;
   std::optional<LogPosition> lacked_room_at;
   const auto attempt = [&] {
-    with_piece([&](Piece& piece) {
-      Root& root = piece.root();
+    with_step([&](CheckpointStep& step) {
+      Root& root = step.root();
       // Only at the target that lacked room, so no snapshot expires that began after the disk had room again.
       const bool tight = lacked_room_at == root.target;
       tried_at = root.target;
@@ -156,41 +156,40 @@ bool Packer::publish_piece(Change change, const std::function<void(Piece&, bool 
       const uint32_t end = root.end, full_images = root.full_images;
       if (tight) {
         reached("compact.tight");
-        piece.turn_tight();
+        step.turn_tight();
         if (change != Change::drop) root.expired_below = root.target;
       }
-      if (!tight || change == Change::move) piece.pack_low();
-      work(piece, tight);
+      if (!tight || change == Change::move) step.pack_low();
+      work(step, tight);
       if (tight && change == Change::move && root.end > end) return;
       if (root.full_images < full_images) note_dropped_images(region_, full_images - root.full_images);
-      piece.publish(caller_.deadline());
-      bytes = piece.bytes_written();
+      step.publish(caller_.deadline());
+      bytes = step.bytes_written();
     });
   };
   while (const std::optional<Error> error = caught(attempt, Errc::no_space)) {
-    if (log_.segments().lacks_space() && lend_spare()) continue;
+    if (log_.segments().lacks_space() && lend_headroom()) continue;
     if (!std::exchange(may_try_again, false)) throw Error(*error);
     lacked_room_at = tried_at;
   }
   reached("compact.published");
-  caller_.on_piece(bytes);
+  caller_.on_step(bytes);
   return bytes != 0;
 }
 
 // Returns how many of the groups it has dealt with. `blanks` may give the pages to blank in each.
-size_t Packer::change_some(Change change, std::span<const uint32_t> groups, Piece& piece, bool tight,
+size_t Packer::change_some(Change change, std::span<const uint32_t> groups, CheckpointStep& step, bool tight,
                            std::span<const uint64_t> blanks) {
-  const Snapshots snapshots = piece.open_snapshots();
-  const size_t count_max =
-      std::min<size_t>(groups.size(), tight ? groups_per_tight_piece(region_) : SIZE_MAX);
+  const Snapshots snapshots = step.open_snapshots();
+  const size_t count_max = std::min<size_t>(groups.size(), tight ? groups_per_tight_step(region_) : SIZE_MAX);
   std::optional<ZoneWriter> zone;
   size_t done = 0;
-  for (; done < count_max && grid().blocks_for(piece.bytes_written()) < piece_blocks(); ++done) {
+  for (; done < count_max && grid().blocks_for(step.bytes_written()) < step_blocks(); ++done) {
     const uint32_t group = groups[done];
     if (!zone || zone->zone() != grid().zone_of(group)) {
       if (zone && tight) break;
       if (zone) zone->finish();
-      zone.emplace(piece, grid().zone_of(group), snapshots);
+      zone.emplace(step, grid().zone_of(group), snapshots);
       if (!tight) zone->trim_damaged_images();
     }
     if (GroupVersions none; change == Change::drop) {
@@ -198,7 +197,7 @@ size_t Packer::change_some(Change change, std::span<const uint32_t> groups, Piec
     } else if (!(blanks.empty() ? zone->rewrite(group, none) : zone->blank(group, blanks[done]))) {
       skipped_group_ = group;
     }
-    piece.show_progress();
+    step.show_progress();
   }
   if (zone) zone->finish();
   return done;
@@ -213,8 +212,9 @@ void Packer::check_nothing_was_skipped() const {
 
 bool Packer::change_groups(Change change, std::span<const uint32_t> groups) {
   for (size_t done = 0; !groups.empty(); groups = groups.subspan(done)) {
-    if (!publish_piece(change,
-                       [&](Piece& piece, bool tight) { done = change_some(change, groups, piece, tight); }))
+    if (!publish_step(change, [&](CheckpointStep& step, bool tight) {
+          done = change_some(change, groups, step, tight);
+        }))
       return false;
   }
   return true;
@@ -227,10 +227,10 @@ void Packer::drop_pages(PageId first, PageId end) {
   std::iota(groups.rbegin(), groups.rend(), grid().group_of(first));
   size_t done = 0;
   for (std::span left(groups); !left.empty(); left = left.subspan(done)) {
-    publish_piece(Change::drop, [&](Piece& piece, bool tight) {
+    publish_step(Change::drop, [&](CheckpointStep& step, bool tight) {
       if (caller_.before_drop) caller_.before_drop();
-      done = change_some(Change::drop, left, piece, tight);
-      PageId& limit = piece.root().page_limit;
+      done = change_some(Change::drop, left, step, tight);
+      PageId& limit = step.root().page_limit;
       if (limit <= end) limit = std::min(limit, grid().first_page(left[done - 1]));
     });
   }
@@ -250,9 +250,9 @@ void Packer::blank_pages(std::span<const tree::Run> runs, PageId& done_below) {
     blanks.push_back(pages);
   }
   for (size_t first = 0, done = 0; first < groups.size(); first += done) {
-    publish_piece(Change::rewrite, [&](Piece& piece, bool tight) {
+    publish_step(Change::rewrite, [&](CheckpointStep& step, bool tight) {
       caller_.before_drop();
-      done = change_some(Change::rewrite, std::span(groups).subspan(first), piece, tight,
+      done = change_some(Change::rewrite, std::span(groups).subspan(first), step, tight,
                          std::span(blanks).subspan(first));
     });
     reached("compact.blanked_pages");
@@ -262,8 +262,8 @@ void Packer::blank_pages(std::span<const tree::Run> runs, PageId& done_below) {
 
 // If a successor has changed the file meanwhile, the words are set again from its root.
 void Packer::lower_room() {
-  with_piece([&](Piece& piece) {
-    wharf::lower_room(region_, piece.root(), caller_.page_count);
+  with_step([&](CheckpointStep& step) {
+    wharf::lower_room(region_, step.root(), caller_.page_count);
     tools_.fence.check();
   });
 }
@@ -274,12 +274,12 @@ void Packer::rewrite_groups() {
   uint32_t zones = 1;
   for (uint32_t zone = 0; zone < zones; ++zone) {
     std::vector<uint32_t> groups;
-    with_piece([&](Piece& piece) {
-      if (zone == 0) zones = grid().zone_of(groups_of(piece) - 1) + 1;
+    with_step([&](CheckpointStep& step) {
+      if (zone == 0) zones = grid().zone_of(groups_of(step) - 1) + 1;
       groups.clear();
-      for (uint32_t group = grid().first_group(zone); const Line& line : piece.map().lines_of_zone(zone)) {
-        if (piece.map().is_unreadable(group)) skipped_group_ = group;
-        if (line.bundle_bytes() != 0 || !line.past.empty() || piece.trays().has(group))
+      for (uint32_t group = grid().first_group(zone); const Line& line : step.map().lines_of_zone(zone)) {
+        if (step.map().is_unreadable(group)) skipped_group_ = group;
+        if (line.bundle_bytes() != 0 || !line.past.empty() || step.delta_buffers().has(group))
           groups.push_back(group);
         ++group;
       }
@@ -290,44 +290,45 @@ void Packer::rewrite_groups() {
 }
 
 void Packer::move_down() {
-  publish_piece(Change::move, [](Piece& piece, bool) { piece.mend_sheets(); });
+  publish_step(Change::move, [](CheckpointStep& step, bool) { step.mend_metadata_blocks(); });
   for (int round = 0; round < rounds_max; ++round) {
     std::optional<Plan> plan;
-    uint64_t sheets = 0;
-    with_piece([&](Piece& piece) {
-      plan = plan_moves(piece, round < sliding_rounds);
-      sheets = map_leaves(grid(), groups_of(piece));
+    uint64_t metadata_blocks = 0;
+    with_step([&](CheckpointStep& step) {
+      plan = plan_moves(step, round < sliding_rounds);
+      metadata_blocks = map_leaves(grid(), groups_of(step));
     });
     if (!plan) return;
     reached("compact.moves_blocks");
     change_groups(Change::move, plan->groups);
-    // One piece more than it takes, since a piece cannot use the blocks that it frees.
+    // One step more than it takes, since a step cannot use the blocks that it frees.
     bool moved = true;
-    for (uint64_t pieces = sheets / sheets_per_piece_min + 2; moved && pieces > 0; --pieces)
-      publish_piece(Change::move, [&](Piece& piece, bool) { moved = piece.move_sheets(plan->goal); });
+    for (uint64_t steps = metadata_blocks / metadata_blocks_per_step_min + 2; moved && steps > 0; --steps)
+      publish_step(Change::move,
+                   [&](CheckpointStep& step, bool) { moved = step.move_metadata_blocks(plan->goal); });
   }
 }
 
-bool Packer::lend_spare() {
-  if (!has_spare(region_, tools_.files)) return false;
+bool Packer::lend_headroom() {
+  if (!has_headroom(region_, tools_.files)) return false;
   narrow_window(log_);  // or the log would take more than it needs
   const uint64_t had = tools_.writer.status().allocated;
   bool is_lent = false;
-  const auto give_up_spare = [&](Piece& piece) {
-    complete_spare(region_, tools_.files);
+  const auto give_up_headroom = [&](CheckpointStep& step) {
+    complete_headroom(region_, tools_.files);
     const uint32_t length = file_blocks();
-    const auto kept =
-        static_cast<uint32_t>(std::min<uint64_t>(blocks_to_keep(region_, piece.root()), length));
+    const auto kept = static_cast<uint32_t>(std::min<uint64_t>(blocks_to_keep(region_, step.root()), length));
     if (kept == length) return true;
-    reached("room.lends_spare");
-    const Piece::Punch punch = piece.punch({kept, length - kept});
-    is_lent = punch == Piece::Punch::done || (punch == Piece::Punch::failed && piece.truncate(kept));
+    reached("room.lends_headroom");
+    const CheckpointStep::Punch punch = step.punch({kept, length - kept});
+    is_lent = punch == CheckpointStep::Punch::done ||
+              (punch == CheckpointStep::Punch::failed && step.truncate(kept));
     return true;
   };
-  for (const Deadline deadline = caller_.deadline(); !try_piece(deadline, give_up_spare);)
+  for (const Deadline deadline = caller_.deadline(); !try_step(deadline, give_up_headroom);)
     region_->checkpoint.sweep.awaited.raise(log_.reset().target());  // or a sweep could rest with the turn
   if (!is_lent) return false;
-  Counter& was_lent = region_->checkpoint.room.spare_is_lent;
+  Counter& was_lent = region_->checkpoint.room.headroom_is_lent;
   if (was_lent.get() != 0 && tools_.writer.status().allocated >= had) return false;
   was_lent.set(1);
   tools_.writer.sync();  // some file systems reuse no block until its freeing is durable
@@ -336,7 +337,8 @@ bool Packer::lend_spare() {
 
 bool Packer::has_late_writer() {
   bool found = false;
-  with_piece([&](Piece&) { found = region_.count_live(&Slot::pages, [](uint64_t) { return true; }) != 0; });
+  with_step(
+      [&](CheckpointStep&) { found = region_.count_live(&Slot::pages, [](uint64_t) { return true; }) != 0; });
   return found;
 }
 
@@ -344,17 +346,17 @@ bool Packer::has_late_writer() {
 uint64_t Packer::clear_free_blocks() {
   const uint32_t length = file_blocks();
   uint32_t punched_from = length;
-  for (bool more = true; more; caller_.on_piece(0)) {
-    std::optional<Piece::Punch> punch;
-    with_piece([&](Piece& piece) {
-      const uint64_t first = std::max<uint64_t>(blocks_to_keep(region_, piece.root()),
-                                                punched_from - std::min(punched_from, piece_blocks()));
+  for (bool more = true; more; caller_.on_step(0)) {
+    std::optional<CheckpointStep::Punch> punch;
+    with_step([&](CheckpointStep& step) {
+      const uint64_t first = std::max<uint64_t>(blocks_to_keep(region_, step.root()),
+                                                punched_from - std::min(punched_from, step_blocks()));
       if (first >= punched_from) return;
-      punch = piece.punch({static_cast<uint32_t>(first), static_cast<uint32_t>(punched_from - first)});
-      if (punch == Piece::Punch::done) punched_from = first;
+      punch = step.punch({static_cast<uint32_t>(first), static_cast<uint32_t>(punched_from - first)});
+      if (punch == CheckpointStep::Punch::done) punched_from = first;
     });
-    if (punch == Piece::Punch::put_off) caller_.await_late_writers();
-    cannot_punch_ = punch == Piece::Punch::failed;
+    if (punch == CheckpointStep::Punch::put_off) caller_.await_late_writers();
+    cannot_punch_ = punch == CheckpointStep::Punch::failed;
     if (cannot_punch_) reached("compact.cannot_punch");  // the rest gets zeros
     more = punch && !cannot_punch_;
   }
@@ -363,27 +365,27 @@ uint64_t Packer::clear_free_blocks() {
   std::ranges::fill(zeros.extend(grid().offset_of_block(grid().group_pages)), '\0');
   for (uint32_t cursor = 1; cursor < punched_from;) {
     uint32_t written = 0;
-    with_piece([&](Piece& piece) {
-      ExtentSet free(piece.free_extents());
-      free.add({piece.root().end, UINT32_MAX - piece.root().end});
+    with_step([&](CheckpointStep& step) {
+      ExtentSet free(step.free_extents());
+      free.add({step.root().end, UINT32_MAX - step.root().end});
       free.remove({punched_from, UINT32_MAX - punched_from});
       free.remove({0, cursor});
       uint32_t next = punched_from;
       written = 0;
       for (Extent hole : free.extents()) {
-        for (uint32_t count = 0; hole.count != 0 && written < piece_blocks();
+        for (uint32_t count = 0; hole.count != 0 && written < step_blocks();
              hole.first += count, hole.count -= count) {
           count = std::min(hole.count, grid().group_pages);
-          write_zeros(piece, {hole.first, count}, zeros.span());
+          write_zeros(step, {hole.first, count}, zeros.span());
           written += count;
         }
         if (hole.count != 0) next = std::min(next, hole.first);
       }
-      piece.sync();
+      step.sync();
       cursor = next;
     });
     reached("compact.wrote_zeros");
-    caller_.on_piece(grid().offset_of_block(written));
+    caller_.on_step(grid().offset_of_block(written));
   }
   return grid().offset_of_block(length - punched_from);
 }
@@ -391,12 +393,12 @@ uint64_t Packer::clear_free_blocks() {
 // Where there are no holes, it is the only way to give space back.
 void Packer::shorten() {
   region_->checkpoint.shortening_wanted.set(1);
-  with_piece([&](Piece& piece) {
-    const uint64_t blocks = blocks_to_keep(region_, piece.root()) + grid().blocks_for(spare_bytes(region_));
+  with_step([&](CheckpointStep& step) {
+    const uint64_t blocks = blocks_to_keep(region_, step.root()) + grid().blocks_for(headroom_bytes(region_));
     if (blocks < file_blocks()) {
       reached("compact.looks_for_others");
-      if (!(cannot_punch_ || caller_.is_alone()) || !piece.truncate(blocks)) return;
-      piece.sync();
+      if (!(cannot_punch_ || caller_.is_alone()) || !step.truncate(blocks)) return;
+      step.sync();
     }
     region_->checkpoint.shortening_wanted.set(0);
   });

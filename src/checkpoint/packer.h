@@ -1,7 +1,7 @@
-// Compaction's work on the blocks of the main file. No page changes, so all of it is pieces (piece.h), made
+// Compaction's work on the blocks of the main file. No page changes, so all of it is steps (checkpoint_step.h), made
 // between sweeps with the turn given up after each. Stopping anywhere leaves nothing to undo.
 //
-// Punching and truncating are announced like writes, so no piece takes the blocks that a late one would hit.
+// Punching and truncating are announced like writes, so no step takes the blocks that a late one would hit.
 #pragma once
 
 #include <functional>
@@ -14,11 +14,11 @@ namespace wharf {
 class Packer {
  public:
   struct Caller {
-    std::function<Deadline()> deadline;            // for one piece, from now
-    std::function<void(uint64_t bytes)> on_piece;  // called without the turn, so it may sleep or throw
-    std::function<PageId()> page_count;            // after every commit that has been ordered
-    std::function<void()> await_late_writers;      // until has_late_writer is false
-    std::function<bool()> is_alone;                // whether no other handle has the database open
+    std::function<Deadline()> deadline;           // for one step, from now
+    std::function<void(uint64_t bytes)> on_step;  // called without the turn, so it may sleep or throw
+    std::function<PageId()> page_count;           // after every commit that has been ordered
+    std::function<void()> await_late_writers;     // until has_late_writer is false
+    std::function<bool()> is_alone;               // whether no other handle has the database open
     std::function<void()> before_drop;  // with the turn. It throws if the pages may no longer be its own
   };
 
@@ -38,7 +38,7 @@ class Packer {
 
   // Afterwards no block in use has a version that the horizon had passed and no snapshot saw beforehand.
   void rewrite_groups();
-  // Moves parts and sheets towards the start, until few blocks below the end are free. It also mends each sheet
+  // Moves parts and metadata blocks towards the start, until few blocks below the end are free. It also mends each metadata block
   // that has a bad copy.
   void move_down();
   // Whether an earlier holder of the fence has yet to finish a write.
@@ -50,20 +50,20 @@ class Packer {
   // handles it is left to the last close.
   void shorten();
 
-  // For a log that lacks disk space: gives up the file's spare (checkpoint/headroom.h). False if there was none.
-  bool lend_spare();
+  // For a log that lacks disk space: gives up the file's headroom (checkpoint/headroom.h). False if there was none.
+  bool lend_headroom();
 
  private:
   enum class Change { drop, rewrite, move };
 
-  bool try_piece(const Deadline& deadline, const std::function<bool(Piece&)>& work);
-  void with_piece(const std::function<void(Piece&)>& work);
-  bool publish_piece(Change change, const std::function<void(Piece&, bool tight)>& work);
+  bool try_step(const Deadline& deadline, const std::function<bool(CheckpointStep&)>& work);
+  void with_step(const std::function<void(CheckpointStep&)>& work);
+  bool publish_step(Change change, const std::function<void(CheckpointStep&, bool tight)>& work);
   bool change_groups(Change change, std::span<const uint32_t> groups);
-  size_t change_some(Change change, std::span<const uint32_t> groups, Piece& piece, bool tight,
+  size_t change_some(Change change, std::span<const uint32_t> groups, CheckpointStep& step, bool tight,
                      std::span<const uint64_t> blanks = {});
   uint32_t file_blocks() const;
-  uint32_t piece_blocks() const;
+  uint32_t step_blocks() const;
 
   const Log& log_;
   const Region& region_;
@@ -71,7 +71,7 @@ class Packer {
   Caller caller_;
   OwnSlot slot_;
   Appender appender_;
-  PieceTools tools_;
+  StepTools tools_;
   uint64_t roots_ = 0;
   bool cannot_punch_ = false;
   std::optional<uint32_t> skipped_group_;

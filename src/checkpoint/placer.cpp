@@ -87,7 +87,7 @@ void Placer::note_logged_ends() const {
 }
 
 // A sweep that is due goes first, since commits may be waiting for it. And the log's reserve is only for a sweep's roots.
-bool Placer::can_make_piece() const {
+bool Placer::can_make_step() const {
   return may_place(region_) && !pace(current_load(log_)).due &&
          log_.segments().takes_commits(generation_of(region_->log.head.key()));
 }
@@ -99,7 +99,7 @@ bool Placer::take_turn() {
     is_wanted.set(0);
     platform::sleep_for(2 * placers_nap);
   }
-  for (const Deadline deadline(std::min(timeout_, placers_wait_max)); can_make_piece();) {
+  for (const Deadline deadline(std::min(timeout_, placers_wait_max)); can_make_step();) {
     if (tools_.fence.try_take(placers_patience)) return true;
     if (deadline.passed()) break;
     reached("place.waits_for_turn");
@@ -117,20 +117,20 @@ void Placer::place(std::span<NewImage> images) {
     ready.push_back(&image);
     last_pages.push_back(tools_.grid.first_page(image.group + 1) - 1);
   }
-  if (ready.empty() || !can_make_piece()) return;
+  if (ready.empty() || !can_make_step()) return;
   keeper_.allocate_for(last_pages, [this](PageId id) { return has_group_of(id); });
   if (!take_turn()) return;
   const ScopeExit release([&]() noexcept { tools_.fence.release(); });
   try {
-    if (can_make_piece()) make_piece(ready);
+    if (can_make_step()) make_step(ready);
   } catch (const Overtaken&) {
     reached("place.overtaken");
   }
 }
 
-void Placer::make_piece(std::span<NewImage*> images) {
-  Piece piece(tools_, Deadline(timeout_));
-  const Snapshots snapshots = piece.open_snapshots();
+void Placer::make_step(std::span<NewImage*> images) {
+  CheckpointStep step(tools_, Deadline(timeout_));
+  const Snapshots snapshots = step.open_snapshots();
   const auto is_still_read = [&](const NewImage* image) {
     return image->replaces && !snapshots.all_see(image->part.newest);
   };
@@ -142,7 +142,7 @@ void Placer::make_piece(std::span<NewImage*> images) {
   for (NewImage* image : images) {
     if (const uint32_t number = tools_.grid.zone_of(image->group); !zone || zone->zone() != number) {
       if (zone) zone->finish();
-      zone.emplace(piece, number, snapshots);
+      zone.emplace(step, number, snapshots);
     }
     if (image->replaces) {
       reached("place.replaces_group");
@@ -156,7 +156,7 @@ void Placer::make_piece(std::span<NewImage*> images) {
   if (zone) zone->finish();
   reached("place.before_publish");
   // A standby's first copy has the pages that were placed before the database became a node, and no others.
-  piece.publish(Deadline(timeout_), [&] { return !is_node(region_); });
+  step.publish(Deadline(timeout_), [&] { return !is_node(region_); });
   for (NewImage* image : images) image->is_placed = true;
   region_->counters.checkpointed_pages.add(images.size() * tools_.grid.group_pages);
   reached("place.published");

@@ -1,8 +1,8 @@
 // Stores whole groups of new pages in the main file as images, so that they never pass through the log.
 //
 // The caller must own every page of such a group, through a commit that is ordered, until `place` has returned. Nobody
-// else then writes those pages, and nothing leads to them. The images go in by an ordinary piece (piece.h), so a placer
-// that is killed, or that wakes late, leaves nothing to undo. The commit that first leads to the pages follows that piece's
+// else then writes those pages, and nothing leads to them. The images go in by an ordinary step (checkpoint_step.h), so a placer
+// that is killed, or that wakes late, leaves nothing to undo. The commit that first leads to the pages follows that step's
 // record in the log, and so is never durable without them.
 //
 // A group that has had pages before is *replaced*, but only once the horizon and every snapshot have passed the commit
@@ -45,9 +45,9 @@ class Placer {
 
  private:
   bool has_group_of(PageId id);
-  bool can_make_piece() const;
+  bool can_make_step() const;
   bool take_turn();
-  void make_piece(std::span<NewImage*> images);
+  void make_step(std::span<NewImage*> images);
 
   const Log& log_;
   const Region& region_;
@@ -55,7 +55,7 @@ class Placer {
   platform::Nanos timeout_;
   OwnSlot slot_;
   Appender appender_;
-  PieceTools tools_;
+  StepTools tools_;
 };
 
 }  // namespace wharf

@@ -5,7 +5,7 @@
 
 #include "checkpoint/headroom.h"
 #include "checkpoint/reserve.h"
-#include "log/twin.h"
+#include "log/second_copy.h"
 #include "shared/node.h"
 #include "store/root.h"
 
@@ -13,7 +13,8 @@ namespace wharf {
 namespace {
 
 constexpr uint64_t standbys_segments = 6;  // whole ones, which its log may be unable to give back
-constexpr uint64_t overhead_share = 16;    // of new blocks: for maps, sheets, the reserve, and growing ahead
+constexpr uint64_t overhead_share =
+    16;  // of new blocks: for maps, metadata blocks, the reserve, and growing ahead
 
 }  // namespace
 
@@ -39,7 +40,7 @@ PageId pages_that_fit(const Region& region, const FileSet& files, PageId before)
   const uint64_t segment = uint64_t{log_copies} * region.header().segment_bytes;
   const uint64_t for_log = std::min(std::max(all / 2, log_bytes + segment), standbys_segments * segment);
   const uint64_t taken =
-      grid.offset_of_block(blocks_needed(region, Reserve::whole)) + spare_bytes(region) + for_log;
+      grid.offset_of_block(blocks_needed(region, Reserve::whole)) + headroom_bytes(region) + for_log;
   const uint64_t blocks = (all - std::min(all, taken)) / grid.page_bytes;
   if (blocks == 0) return std::min(covered, before);
   // It is rounded, so that a busy disk seldom changes the answer.

@@ -28,15 +28,16 @@ uint32_t tight_groups(const Grid& grid, uint32_t groups) {
   return std::clamp(groups / reserve_share, 1U, grid.zone_groups);
 }
 
-// A group's share of its map is less than a block. However much is `lent`, a tight piece of one group still has room.
+// A group's share of its map is less than a block. However much is `lent`, a tight step of one group still has room.
 uint64_t blocks_needed(const Grid& grid, uint32_t full_images, uint64_t end, uint32_t groups,
                        PageId page_limit, uint64_t lent) {
   const uint64_t image = std::min(page_limit, grid.group_pages);
   const uint32_t tight = tight_groups(grid, groups);
   const uint64_t stored = end + (groups - std::min(groups, full_images)) * (image + 1);
-  const uint64_t sheets = sheet_blocks_max(grid, groups_below(grid, page_limit), stored, tight);
-  const uint64_t least = 2 * image + sheets;  // sheets may split one hole that an image needed
-  const uint64_t more = (tight - 1) * image + paused_writers * std::max(image, sheets);
+  const uint64_t metadata_blocks = metadata_blocks_max(grid, groups_below(grid, page_limit), stored, tight);
+  const uint64_t least =
+      2 * image + metadata_blocks;  // metadata blocks may split one hole that an image needed
+  const uint64_t more = (tight - 1) * image + paused_writers * std::max(image, metadata_blocks);
   return stored + least + more - std::min(more, lent);
 }
 

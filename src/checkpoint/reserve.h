@@ -14,7 +14,7 @@ enum class Reserve { less_what_is_lent, whole };
 
 uint32_t groups_below(const Grid& grid, PageId page_limit);
 PageId pages_covered(const RoomState& room);
-// How many groups a tight piece may rewrite, in a file that has so many.
+// How many groups a tight step may rewrite, in a file that has so many.
 uint32_t tight_groups(const Grid& grid, uint32_t groups);
 
 // The blocks that the file needs: those below `end`, an image for each group that lacks a full one, and the reserve.

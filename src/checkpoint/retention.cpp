@@ -53,23 +53,23 @@ uint64_t retention_cap(const Region& region, std::span<const OpenSnapshot> snaps
 }
 
 bool expire_snapshots(const Log& log, Root& root, uint64_t& purge_mark, const Snapshots& snapshots,
-                      uint64_t kept_bytes, uint64_t piece_bytes, uint64_t cap) {
+                      uint64_t kept_bytes, uint64_t step_bytes, uint64_t cap) {
   if (root.purging == 0) purge_mark = std::min(purge_mark, kept_bytes);
   if (snapshots.positions().empty() || kept_bytes <= cap - cap / margin_share) return false;
 
-  const uint64_t after_piece = kept_bytes + std::min(piece_bytes, log.distance(root.horizon, root.target));
-  const bool can_wait = kept_bytes <= cap && after_piece - cap / margin_share <= cap;
+  const uint64_t after_step = kept_bytes + std::min(step_bytes, log.distance(root.horizon, root.target));
+  const bool can_wait = kept_bytes <= cap && after_step - cap / margin_share <= cap;
   if (root.purging == 0 && can_wait && kept_bytes - purge_mark > cap / kept_growth_share) {
     reached("sweep.purges_first");
     begin_purge(root);
     purge_mark = kept_bytes;
   }
-  if (root.purging != 0 && kept_bytes - std::min(kept_bytes, piece_bytes) > cap) {
+  if (root.purging != 0 && kept_bytes - std::min(kept_bytes, step_bytes) > cap) {
     reached("sweep.all_snapshots_expired");
     root.expired_below = root.target;
     return true;
   }
-  if (after_piece <= cap || (root.purging != 0 && (can_wait || purge_mark == purging_expired))) return false;
+  if (after_step <= cap || (root.purging != 0 && (can_wait || purge_mark == purging_expired))) return false;
   reached("sweep.snapshot_expired");
   const double share = 1 - static_cast<double>(cap) / 2 / static_cast<double>(kept_bytes);
   root.expired_below = last_to_expire(log, root, snapshots.positions(), share) + 1;

@@ -85,8 +85,8 @@ void allocate_to(const Region& region, const FileSet& files, uint64_t blocks) {
   }
 }
 
-// Tight pieces move the root's end up, and the reserve with it. If that took the spare's space before the log had it, each
-// session would leave the next a smaller spare.
+// Tight steps move the root's end up, and the reserve with it. If that took the headroom's space before the log had it, each
+// session would leave the next less headroom.
 void allocate_after_log(const Region& region, const FileSet& files, uint64_t blocks) {
   if (is_disk_tight(region) && region->checkpoint.room.blocks_allocated.load() < blocks)
     Segments(region, files.side().log()).allocate_wanted();
@@ -99,7 +99,7 @@ void allocate_needed(const Region& region, const FileSet& files) {
   settle_doubt(region, files);
   cover(room, [&] {
     const uint64_t needed = blocks_to_allocate(region, Reserve::whole);
-    // A new group may take the spare's place, which the log must then no longer need.
+    // A new group may take the headroom's place, which the log must then no longer need.
     if (room.groups_wanted.load() > room.groups_covered.load())
       Segments(region, files.side().log()).secure_round();
     const bool has_grown = needed > room.blocks_at_start.get();
@@ -279,7 +279,7 @@ void grow_ahead(const Region& region, const FileSet& files) {
   allocate_to(region, files, needed + growth_step(region, needed));
 }
 
-uint32_t groups_per_tight_piece(const Region& region) {
+uint32_t groups_per_tight_step(const Region& region) {
   return tight_groups(grid_of(region), region->checkpoint.room.groups_covered.load());
 }
 

@@ -9,8 +9,8 @@
 //  - an image's room for each group that has pages but no full image, whether they are stored or in the log;
 //  - the reserve itself, for rewriting groups whose images are full. Each frees as long an extent as it takes.
 //
-// Only tight pieces use it, and they write no bundle (checkpoint/sweeper.h). A commit that adds pages and any
-// other piece each raise a shared word, and then allocate for all the words. So the later of the two allows
+// Only tight steps use it, and they write no bundle (checkpoint/sweeper.h). A commit that adds pages and any
+// other step each raise a shared word, and then allocate for all the words. So the later of the two allows
 // for the other.
 //
 // Page numbers that were reserved and never used leave *gaps*: groups with no pages, and so with no room. Once a commit
@@ -55,18 +55,18 @@ bool has_reserve(const Region& region);  // Errc::busy while a compaction shorte
 // Call before ordering a commit that creates these pages.
 void make_room_for_pages(const Region& region, const FileSet& files, std::span<const PageId> created,
                          const HasGroupOf& has_group_of);
-// If that is refused to a commit on the way to an erase. It leaves room for a tight piece of one group.
+// If that is refused to a commit on the way to an erase. It leaves room for a tight step of one group.
 bool try_take_from_reserve(const Region& region, const FileSet& files, std::span<const PageId> created,
                            const HasGroupOf& has_group_of);
-// Call before a piece takes blocks below `end`.
+// Call before a step takes blocks below `end`.
 void make_room_for_blocks(const Region& region, const FileSet& files, uint32_t end, bool tight);
 
 // Growing ahead of need, in the background, spares commits the call.
 bool should_grow_ahead(const Region& region);
 void grow_ahead(const Region& region, const FileSet& files);
 
-// How many groups the reserve lets one tight piece rewrite.
-uint32_t groups_per_tight_piece(const Region& region);
+// How many groups the reserve lets one tight step rewrite.
+uint32_t groups_per_tight_step(const Region& region);
 
 void note_published_images(const Region& region, const Root& root);
 // For a compaction, before it orders a root with fewer full images. It may never come to lower_room, and those who use

@@ -30,7 +30,7 @@ class Stint {
     return left_ + (handover_is_dear ? overtime_ : 0) <= 0;
   }
 
-  // For a step of the holder's that began `late` and worked for `took`.
+  // For a slice of the holder's that began `late` and worked for `took`.
   void add(platform::Nanos late, platform::Nanos took, platform::Nanos now) {
     const platform::Nanos time = took + (late > usual_lateness_max ? late : 0);
     left_ -= time;

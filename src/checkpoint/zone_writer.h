@@ -1,8 +1,8 @@
-// Changes some of one zone's groups within a piece, and then sets their lines in the map.
+// Changes some of one zone's groups within a step, and then sets their lines in the map.
 //
 // It never drops what it cannot read. A damaged part stays in its line with all that is older, and what is
 // newer goes in one bundle above it. That lasts until a read succeeds, or its bad pages are written whole. What a line
-// has no place for stays in the group's tray, so no damage to a line or its parts stops a checkpoint.
+// has no place for stays in the group's delta buffer, so no damage to a line or its parts stops a checkpoint.
 //
 // Lines that cannot be read stay too. Their bundles may share a block with any other of the zone's, so those
 // stay as if they were damaged, and new ones get blocks of their own.
@@ -11,17 +11,17 @@
 #include <deque>
 #include <set>
 
+#include "checkpoint/delta_buffer_writer.h"
 #include "checkpoint/group_reader.h"
 #include "checkpoint/merge_policy.h"
-#include "checkpoint/tray_writer.h"
 
 namespace wharf {
 
 class ZoneWriter {
  public:
   // The versions that `snapshots` see are kept, and each past that none of them needs is dropped. Both it and
-  // the piece must outlive this.
-  ZoneWriter(RootWriter& piece, uint32_t zone, const Snapshots& snapshots);
+  // the step must outlive this.
+  ZoneWriter(RootWriter& step, uint32_t zone, const Snapshots& snapshots);
 
   uint32_t zone() const { return zone_; }
   const ZoneSizes& sizes() const { return sizes_; }  // at the start
@@ -31,7 +31,7 @@ class ZoneWriter {
   uint64_t bytes_put_off() const { return put_off_.size() * grid_.offset_of_block(grid_.group_pages); }
 
   // Each takes a group at most once, with its versions that are newer than all stored ones, and uses those
-  // up. Those in its tray go along.
+  // up. Those in its delta buffer go along.
 
   // Joins them with its bundles of that level and above into one, or rewrites it if the policy says so. With
   // less than full effort, a few rewrites are put off while the disk reads for them.
@@ -59,8 +59,8 @@ class ZoneWriter {
   void shrink_whole_versions(uint32_t group, GroupVersions& versions);
   uint64_t mean_added(uint32_t group, const GroupVersions& versions);
   uint32_t take_bundles(uint32_t group, uint32_t from_level, GroupVersions& versions);
-  bool take_tray(uint32_t group, GroupVersions& versions);
-  void leave_in_tray(uint32_t group, GroupVersions& versions);
+  bool take_delta_buffer(uint32_t group, GroupVersions& versions);
+  void leave_in_delta_buffer(uint32_t group, GroupVersions& versions);
   bool write_image(uint32_t group, const GroupVersions& versions, uint64_t blanks);
   void trim_image(uint32_t group, GroupVersions& versions);
   Part write_past(uint32_t group, const GroupVersions& past);
@@ -69,7 +69,7 @@ class ZoneWriter {
   void write_run();
   void rewrite_put_off(size_t left);
 
-  RootWriter& piece_;
+  RootWriter& step_;
   const Grid& grid_;
   const Snapshots& snapshots_;
   uint32_t zone_;
@@ -83,7 +83,7 @@ class ZoneWriter {
   bool trims_images_ = false;
   Overlay overlay_;
   GroupReader reader_;
-  TrayWriter tray_;
+  DeltaBufferWriter delta_buffer_;
   std::deque<std::pair<uint32_t, GroupVersions>> put_off_;
   Buffer image_;
   Buffer run_;                   // bundles that are yet to be written

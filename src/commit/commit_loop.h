@@ -12,7 +12,7 @@
 //   a compaction's truncate    Committer::admit          that call
 //   other wide commits         QueuePlace::await_front   until they finish, or stall for 8 ms
 //   the turn                   Committer::take_turn      until its holder finishes or stalls
-//   its flush, once ordered    pager/settle.h            two flushes
+//   its flush, once ordered    handle/settle.h            two flushes
 //
 // The deadline ends each of them. Any that can last over 8 ms asks Options::interrupted every 100 ms or less.
 #pragma once

@@ -33,7 +33,7 @@ uint32_t slot_of(uint64_t name) {
   return (static_cast<uint16_t>(name) - 1U) % limits::slots_max;
 }
 
-uint32_t lifeline_slot_of(uint64_t name) {
+uint32_t liveness_futex_slot_of(uint64_t name) {
   return static_cast<uint16_t>(name >> 16) % limits::slots_max;
 }
 
@@ -46,33 +46,33 @@ void wake_sleepers(const Region& region) {
 
 }  // namespace
 
-uint32_t HandleLifeline::hold() {
+uint32_t HandleLivenessFutex::hold() {
   const std::lock_guard lock(mutex_);
-  if (!lifeline_) {
+  if (!liveness_futex_) {
     slot_.emplace(region_);
-    (*slot_)->lifeline.store(0);  // an earlier owner's may be cut
-    (*slot_)->lifeline_namespace.store(platform::process_namespace() ^ region_.incarnation());
-    lifeline_.emplace((*slot_)->lifeline);
+    (*slot_)->liveness_futex.store(0);  // an earlier owner's may be cut
+    (*slot_)->liveness_futex_namespace.store(platform::process_namespace() ^ region_.incarnation());
+    liveness_futex_.emplace((*slot_)->liveness_futex);
   }
-  lifeline_->hold();
+  liveness_futex_->hold();
   return slot_->index();
 }
 
-ExclusiveGate::ExclusiveGate(const Region& region, HandleLifeline& lifeline, uint32_t slot,
+ExclusiveGate::ExclusiveGate(const Region& region, HandleLivenessFutex& liveness_futex, uint32_t slot,
                              diag::Stopwatch& stopwatch)
     : region_(region),
-      lifeline_(lifeline),
+      liveness_futex_(liveness_futex),
       stopwatch_(stopwatch),
       name_(region.incarnation() << 32 | (slot + 1)) {}
 
 void ExclusiveGate::acquire(const Deadline& deadline, bool tentatively, bool may_pass) {
   if (held_as_ != 0) return;
-  const uint64_t name = name_ | lifeline_.hold() << 16 | (tentatively ? tentative_bit : 0);
+  const uint64_t name = name_ | liveness_futex_.hold() << 16 | (tentatively ? tentative_bit : 0);
   const ScopeExit unless_held([&]() noexcept {
     outwaits_tentative_until_ = 0;
     if (held_as_ != 0) return;
     place_.reset();
-    lifeline_.release();
+    liveness_futex_.release();
   });
   if (tentatively) outwaits_tentative_until_ = platform::now() + 2 * tentative_hold_max;
   wait_in_line(place_.emplace(region_), deadline, may_pass);
@@ -126,18 +126,18 @@ void ExclusiveGate::release() noexcept {
   region_->gate.holder.compare_exchange(std::exchange(held_as_, 0), 0);
   place_.reset();
   wake_sleepers(region_);
-  lifeline_.release();
+  liveness_futex_.release();
   typical_hold_ += (std::min(platform::now() - taken_at_, line_spin_max) - typical_hold_) / 4;
 }
 
-// The lifeline is quick. The file lock is sure: it needs no thread, and outlasts the reuse of the slot.
+// The liveness futex is quick. The file lock is sure: it needs no thread, and outlasts the reuse of the slot.
 bool ExclusiveGate::is_dead(uint64_t holder) const {
-  const Slot& slot = region_->slots[lifeline_slot_of(holder)];
-  if ((slot.lifeline.load() & platform::Lifeline::cut) != 0) return true;
+  const Slot& slot = region_->slots[liveness_futex_slot_of(holder)];
+  if ((slot.liveness_futex.load() & platform::LivenessFutex::cut) != 0) return true;
   if (!region_.alive(region_.incarnation() >> 32 << 32 | holder >> 32)) return true;
-  const uint32_t its_namespace = slot.lifeline_namespace.load() ^ holder >> 32;
+  const uint32_t its_namespace = slot.liveness_futex_namespace.load() ^ holder >> 32;
   return its_namespace != 0 && its_namespace == platform::process_namespace() &&
-         platform::is_dumping_core(static_cast<int>(slot.process_id.get()), slot.lifeline.load());
+         platform::is_dumping_core(static_cast<int>(slot.process_id.get()), slot.liveness_futex.load());
 }
 
 void ExclusiveGate::fail_taken_for_dead() const {

@@ -12,30 +12,31 @@
 
 #include "commit/gate_line.h"
 #include "diag/stopwatch.h"
-#include "platform/lifeline.h"
+#include "platform/liveness_futex.h"
 #include "shared/deadline.h"
 #include "shared/region.h"
 
 namespace wharf {
 
 // Shows a handle's death at once, while any of its lanes has the gate or asks for it. Thread-safe.
-class HandleLifeline {
+class HandleLivenessFutex {
  public:
-  explicit HandleLifeline(const Region& region) : region_(region) {}
+  explicit HandleLivenessFutex(const Region& region) : region_(region) {}
 
   uint32_t hold();  // returns the slot that has its word
-  void release() noexcept { lifeline_->release(); }
+  void release() noexcept { liveness_futex_->release(); }
 
  private:
   const Region& region_;
   platform::Mutex mutex_;
   std::optional<OwnSlot> slot_;
-  std::optional<platform::Lifeline> lifeline_;
+  std::optional<platform::LivenessFutex> liveness_futex_;
 };
 
 class ExclusiveGate {
  public:
-  ExclusiveGate(const Region& region, HandleLifeline& lifeline, uint32_t slot, diag::Stopwatch& stopwatch);
+  ExclusiveGate(const Region& region, HandleLivenessFutex& liveness_futex, uint32_t slot,
+                diag::Stopwatch& stopwatch);
 
   static constexpr platform::Nanos tentative_hold_max = 250 * platform::millisecond;
 
@@ -68,10 +69,10 @@ class ExclusiveGate {
   [[noreturn]] void fail_taken_for_dead() const;
 
   const Region& region_;
-  HandleLifeline& lifeline_;
+  HandleLivenessFutex& liveness_futex_;
   diag::Stopwatch& stopwatch_;
   uint64_t name_;         // the low half of our incarnation, and our slot plus one
-  uint64_t held_as_ = 0;  // the name, with the lifeline's slot from bit 16
+  uint64_t held_as_ = 0;  // the name, with the liveness futex's slot from bit 16
   uint64_t heir_as_ = 0;  // the name, with the doublings of patience that it asks for from bit 16
   uint64_t heir_doublings_ = 0;
   platform::Nanos waiting_since_ = 0;

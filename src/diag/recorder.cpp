@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "diag/state.h"
-#include "platform/lifeline.h"
+#include "platform/liveness_futex.h"
 #include "platform/process.h"
 
 namespace wharf::diag {

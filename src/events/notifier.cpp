@@ -1,6 +1,6 @@
 #include "api/state.h"
 #include "commit/quorum_wait.h"
-#include "events/vigil.h"
+#include "events/watch_thread.h"
 #include "history/tokens.h"
 #include "shared/node.h"
 
@@ -11,40 +11,40 @@ using MakeWatch = std::function<std::unique_ptr<ops::Watch>(LogPosition after)>;
 
 class TicketWatch final : public ops::Watch {
  public:
-  TicketWatch(Database& database, Pager& pager, Ticket ticket)
-      : database_(database), pager_(pager), ticket_(ticket) {}
+  TicketWatch(Database& database, Handle& handle, Ticket ticket)
+      : database_(database), handle_(handle), ticket_(ticket) {}
 
-  void check_files(const Pager& pager) override {
-    Database::State::engine_behind(database_).ask_about(ticket_, [&] { Watch::check_files(pager); });
+  void check_files(const Handle& handle) override {
+    Database::State::engine_behind(database_).ask_about(ticket_, [&] { Watch::check_files(handle); });
   }
 
   Change catch_up() override {
-    const Position seen = number_of(pager_.confirmed());
+    const Position seen = number_of(handle_.confirmed());
     if (database_.poll(ticket_)) return {Change::Kind::certain, ticket_.position};
     // A flush ends or fails by itself, but a majority may stay away for good.
-    if (awaits_relay(pager_.log().region()) && !pager_.log().is_followed() && deadline_.passed())
-      pager_.outcomes().after_ordering(ticket_, [&] { give_up_on_quorum(pager_.log().region()); });
+    if (awaits_relay(handle_.log().region()) && !handle_.log().is_followed() && deadline_.passed())
+      handle_.outcomes().after_ordering(ticket_, [&] { give_up_on_quorum(handle_.log().region()); });
     return {Change::Kind::none, seen};
   }
 
  private:
   Database& database_;
-  Pager& pager_;
+  Handle& handle_;
   Ticket ticket_;
-  Deadline deadline_ = pager_.deadline();
+  Deadline deadline_ = handle_.deadline();
 };
 
 // A watch cannot begin before its starting point is confirmed.
 class LaterWatch final : public ops::Watch {
  public:
-  LaterWatch(Database& database, Pager& pager, Position after, MakeWatch make)
-      : database_(database), pager_(pager), after_(after), make_(std::move(make)) {}
+  LaterWatch(Database& database, Handle& handle, Position after, MakeWatch make)
+      : database_(database), handle_(handle), after_(after), make_(std::move(make)) {}
 
   Change catch_up() override {
     if (!watch_) {
       if (!is_token(after_)) after_ = number_of(ops::position_for(database_, after_));
-      const LogPosition seen = pager_.confirmed();
-      if (!is_token(after_)) txn::check_position(pager_, LogPosition{after_});
+      const LogPosition seen = handle_.confirmed();
+      if (!is_token(after_)) txn::check_position(handle_, LogPosition{after_});
       if (is_token(after_) ? !database_.poll({after_}) : LogPosition{after_} > seen)
         return {Change::Kind::none, number_of(seen)};
       watch_ = make_(ops::position_for(database_, after_));
@@ -60,7 +60,7 @@ class LaterWatch final : public ops::Watch {
 
  private:
   Database& database_;
-  Pager& pager_;
+  Handle& handle_;
   Position after_;
   MakeWatch make_;
   std::unique_ptr<ops::Watch> watch_;
@@ -74,7 +74,7 @@ struct [[gnu::visibility("hidden")]] Notifier::State {
   uint64_t begin(const std::shared_ptr<ops::Watch>& watch) {
     const uint64_t wait = mailbox.open_wait();
     try {
-      if (const std::optional<LogPosition> seen = events::look(pager, mailbox, wait, *watch))
+      if (const std::optional<LogPosition> seen = events::look(handle, mailbox, wait, *watch))
         (watch->telltales().empty() ? for_every_flush : for_few_pages).add(wait, watch, *seen);
     } catch (const std::exception&) {
       cancel(wait);
@@ -84,7 +84,7 @@ struct [[gnu::visibility("hidden")]] Notifier::State {
   }
 
   uint64_t begin_after(Position after, MakeWatch make) {
-    return begin(std::make_shared<LaterWatch>(database, pager, after, std::move(make)));
+    return begin(std::make_shared<LaterWatch>(database, handle, after, std::move(make)));
   }
 
   void cancel(uint64_t wait) {
@@ -95,10 +95,10 @@ struct [[gnu::visibility("hidden")]] Notifier::State {
 
   Database database;
   txn::Engine& engine = Database::State::engine_behind(database);
-  Pager& pager = engine.pager();
-  events::Mailbox mailbox{pager.path()};
-  events::Vigil for_every_flush{pager, mailbox, false};
-  events::Vigil for_few_pages{pager, mailbox, true};
+  Handle& handle = engine.handle();
+  events::Mailbox mailbox{handle.path()};
+  events::WatchThread for_every_flush{handle, mailbox, false};
+  events::WatchThread for_few_pages{handle, mailbox, true};
 };
 
 namespace {
@@ -136,27 +136,27 @@ std::optional<Event> Notifier::next() {
 
 uint64_t Notifier::expect_durable(Ticket ticket) {
   State& state = live(state_);
-  return state.pager.outcomes().after_ordering(ticket, [&] {
-    return state.begin(std::make_shared<TicketWatch>(state.database, state.pager, ticket));
+  return state.handle.outcomes().after_ordering(ticket, [&] {
+    return state.begin(std::make_shared<TicketWatch>(state.database, state.handle, ticket));
   });
 }
 
 uint64_t Notifier::expect_commit(Position after) {
   State& state = live(state_);
   return state.begin_after(after,
-                           [&state](LogPosition from) { return ops::watch_commits(state.pager, from); });
+                           [&state](LogPosition from) { return ops::watch_commits(state.handle, from); });
 }
 
 uint64_t Notifier::expect_change(Table table, const Range& keys, Position after) {
   State& state = live(state_);
   return state.begin_after(after, [&state, table, keys](LogPosition from) {
-    return ops::watch_rows(state.pager, table, keys, from);
+    return ops::watch_rows(state.handle, table, keys, from);
   });
 }
 
 uint64_t Notifier::expect_feed(Point after) {
   State& state = live(state_);
-  return state.begin(ops::watch_feed(state.pager, after));
+  return state.begin(ops::watch_feed(state.handle, after));
 }
 
 void Notifier::cancel(uint64_t wait) {

@@ -4,9 +4,9 @@
 // session's id and tag, and it holds the newest root. Otherwise no later open would follow the session's log, so no commit may
 // be confirmed, and a checkpoint would ruin the file that was put there.
 //
-// A copy that was taken during a piece can have that root, and lack blocks that were written behind the copier. But its header
-// is older still. So each piece ends by writing a rising *tally* in the header, and the file must have that too.
-// A copier may also read the header last. So each piece leaves a *sample* of what its lowest write replaced, and the file must
+// A copy that was taken during a checkpoint step can have that root, and lack blocks that were written behind the copier. But its header
+// is older still. So each checkpoint step ends by writing a rising *tally* in the header, and the file must have that too.
+// A copier may also read the header last. So each checkpoint step leaves a *sample* of what its lowest write replaced, and the file must
 // not have that. A copy that has this write and lacks another still passes.
 //
 // Each flush looks just before any commit is confirmed. So does each writer of the main file, just before its write. Whoever
@@ -25,15 +25,15 @@ void notice_overwriting(const Region& region, const FileSet& files);
 // Errc::incompatible if anyone has noticed. It makes no system call.
 void refuse_if_overwritten(const Region& region);
 
-// For a piece, before it checks the fence. Later holders then draw higher ones.
+// For a checkpoint step, before it checks the fence. Later holders then draw higher ones.
 uint64_t draw_tally(const Region& region);
 
-// The start of a block, before a piece changed it.
+// The start of a block, before a checkpoint step changed it.
 struct Replaced {
   uint32_t block = 0;
   std::array<char, 256> bytes{};
 };
-// For a piece, after its sync. The root must reach that block.
+// For a checkpoint step, after its sync. The root must reach that block.
 void leave_sample(const Region& region, const RootRef& root, const Replaced& sample);
 
 inline void check_not_overwritten(const Region& region, const FileSet& files) {

@@ -307,7 +307,7 @@ std::optional<Versions> Log::versions_of(PageId id, LogPosition from, LogPositio
        at != positions.rend() && *at >= from; ++at) {
     std::optional<Version> version = read_entry(*at);
     // A bundle stores a delta unread, in a field that holds only the sizes that a delta can have.
-    if (!version || version->delta.size() % sizeof(DeltaRun) != 0 ||
+    if (!version || version->delta.size() % sizeof(ChangedWords) != 0 ||
         version->delta.size() > delta_bytes_max(page_bytes_max))
       return std::nullopt;
     if (versions.emplace_back(std::move(*version)).header.kind == VersionHeader::whole) break;

@@ -23,8 +23,8 @@ bool is_cut_short(const Log& log, uint64_t size, LogPosition end) {
   return is_cut;
 }
 
-// A cut that reaches a record's first copy takes the whole twin with it, and no later write puts the twin's header back.
-bool has_lost_twin(const Log& log, Generation generation) {
+// A cut that reaches a record's first copy takes the whole second copy with it, and no later write puts the second copy's header back.
+bool has_lost_second_copy(const Log& log, Generation generation) {
   const std::optional<uint32_t> segment = log.segments().find(generation);
   if (!segment) return false;
   const SessionHeader& session = log.region().header();
@@ -42,15 +42,16 @@ bool has_lost_twin(const Log& log, Generation generation) {
 }  // namespace
 
 // The length alone would not do: any later allocation restores it. Nor would the newest header, if this flush wrote it.
-// If only a twin's header is bad, that is a flaw: a cut would also have taken records before it, or headers after it.
+// If only a second copy's header is bad, that is a flaw: a cut would also have taken records before it, or headers after it.
 void notice_lost_segments(const Log& log, uint64_t size, LogPosition end) {
   bool is_whole = false;
   log.region().errors().attempt("log.inspect", [&] {
     if (is_cut_short(log, size, end)) return;
     const Generation last = generation_of(end);
     const Generation first = std::min(generation_of(log.region()->flush.durable.load()), last);
-    const bool has_twins = !has_lost_twin(log, last) && (first == last || !has_lost_twin(log, first));
-    is_whole = has_twins || !log.find_damage(end, first);
+    const bool has_second_copies =
+        !has_lost_second_copy(log, last) && (first == last || !has_lost_second_copy(log, first));
+    is_whole = has_second_copies || !log.find_damage(end, first);
   });
   if (!is_whole) log.reset().note_damage(end);
 }

@@ -27,10 +27,10 @@ bool same_block(const char* left, const char* right) {
 }  // namespace
 
 char* put_run(ByteSpan after, size_t begin, size_t end, char* out) {
-  store(out, DeltaRun{static_cast<uint16_t>(begin / word_bytes),
-                      static_cast<uint16_t>((end - begin) / word_bytes)});
-  std::memcpy(out + sizeof(DeltaRun), after.data() + begin, end - begin);
-  return out + sizeof(DeltaRun) + (end - begin);
+  store(out, ChangedWords{static_cast<uint16_t>(begin / word_bytes),
+                          static_cast<uint16_t>((end - begin) / word_bytes)});
+  std::memcpy(out + sizeof(ChangedWords), after.data() + begin, end - begin);
+  return out + sizeof(ChangedWords) + (end - begin);
 }
 
 size_t encode_delta(const char* before, ByteSpan after, char* out) {

@@ -9,7 +9,7 @@ namespace wharf {
 
 inline constexpr size_t delta_word_bytes = 8;
 
-struct DeltaRun {
+struct ChangedWords {
   uint16_t first_word;
   uint16_t words;
 };
@@ -29,8 +29,8 @@ char* put_run(ByteSpan after, size_t begin, size_t end, char* out);
 // malformed.
 template <class Visit>
 [[nodiscard]] bool for_each_run(ByteSpan delta, size_t size, Visit visit) {
-  while (delta.size() >= sizeof(DeltaRun)) {
-    const auto run = load<DeltaRun>(delta.data());
+  while (delta.size() >= sizeof(ChangedWords)) {
+    const auto run = load<ChangedWords>(delta.data());
     const size_t begin = run.first_word * delta_word_bytes;
     const size_t bytes = run.words * delta_word_bytes;
     if (bytes > delta.size() - sizeof run || begin + bytes > size) return false;

@@ -104,7 +104,7 @@ bool mend_evicted(const Log& log, const Replay& replay) {
 
 bool compare_copies(const Log& log, const Replay& replay, LogPosition until,
                     const SegmentReader::Visit& visit) {
-  SegmentReader reader(log.file(), log.region().header().segment_bytes, SegmentReader::Twin::compared);
+  SegmentReader reader(log.file(), log.region().header().segment_bytes, SegmentReader::SecondCopy::compared);
   bool has_all = true;
   for (const auto& [header, end] : replay.needed) {
     const LogPosition stop = std::min(end, until);
@@ -115,7 +115,7 @@ bool compare_copies(const Log& log, const Replay& replay, LogPosition until,
   return has_all;
 }
 
-// The first copy is made whole before the twin is touched, and the twin is durable before the first is written again.
+// The first copy is made whole before the second copy is touched, and the second copy is durable before the first is written again.
 // The first step syncs even if it writes nothing, since a killed process may have left the first copy on its way to the disk.
 bool mend_log(const Log& log, const Replay& replay) {
   const bool copies_agree = replay.with_one_copy.empty() && replay.unread.empty();
@@ -123,20 +123,21 @@ bool mend_log(const Log& log, const Replay& replay) {
   const Stored first = CopyMender(log, 0).with_unstored(replay).with_faults(replay).store();
   // A note is as good a proof of a flush as a later record. That sync has covered the case that the files are fresh copies.
   if (copies_agree && first.at_first_try && (replay.tail.empty() || replay.end <= replay.noted)) {
-    bool is_twin_stored = false;
+    bool is_second_copy_stored = false;
     unrecorded(
-        "the twin is stored again below", [&] { is_twin_stored = !rewrite_unstored(log, replay, 1); },
+        "the twin is stored again below", [&] { is_second_copy_stored = !rewrite_unstored(log, replay, 1); },
         Errc::io, Errc::no_space);
-    if (is_twin_stored) return mend_evicted(log, replay) && (reached("recovery.tail_was_noted"), true);
+    if (is_second_copy_stored) return mend_evicted(log, replay) && (reached("recovery.tail_was_noted"), true);
   }
-  const Stored twin = CopyMender(log, 1).with_unstored(replay).with_faults(replay).with_tail(replay).store();
+  const Stored second_copy =
+      CopyMender(log, 1).with_unstored(replay).with_faults(replay).with_tail(replay).store();
   const Stored tail =
       CopyMender(log, 0).with_unstored(replay, first.error.has_value()).with_tail(replay).store();
-  if (twin.error && tail.error) throw Error(*tail.error);
+  if (second_copy.error && tail.error) throw Error(*tail.error);
   if (tail.error) reached("recovery.lacks_first_copy");
-  if (twin.error) reached("recovery.lacks_twin");
+  if (second_copy.error) reached("recovery.lacks_second_copy");
   // A sync that failed may also have dropped the repairs of a recovery that was killed, which read as sound.
-  if (!first.at_first_try || !twin.at_first_try || !tail.at_first_try) return false;
+  if (!first.at_first_try || !second_copy.at_first_try || !tail.at_first_try) return false;
   if (!mend_evicted(log, replay)) return false;
   reached("recovery.mended");
   return true;

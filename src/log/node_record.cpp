@@ -32,7 +32,7 @@ ClockReading read_clock(const Region& region) {
 }
 
 NodeRecord node_record(const Region& region) {
-  return {region->node.epoch.load().value, region->node.digest.load().value, node_settings(region)};
+  return {region->node.term.load().value, region->node.digest.load().value, node_settings(region)};
 }
 
 NodeStep next_step(const Region& region, ByteSpan record, uint32_t commits, const NodeEdit* edit) {
@@ -56,7 +56,7 @@ void install_trailer(const Region& region, LogPoint end, const NodeTrailer& trai
   if (settings.is_rewriting()) {
     const LogPosition ended = node.rewrite_ended.load();
     if (ended < end.position) node.earlier_rewrites_ended.raise(ended);
-    node.rewritten.raise({end.position, trailer.node.epoch});
+    node.rewritten.raise({end.position, trailer.node.term});
   }
   if (settings.has(NodeSettings::copying) && settings.has(NodeSettings::by_quorum))
     node.shown_before_copy.raise(end.commit);
@@ -64,7 +64,7 @@ void install_trailer(const Region& region, LogPoint end, const NodeTrailer& trai
   if (settings.has(NodeSettings::releases | NodeSettings::starts_anew)) node.released.raise(end);
   if (settings.has(NodeSettings::was_compacted)) node.was_compacted.store(1);
   node.logged_confirmed.raise(trailer.confirmed);
-  install(node.epoch, end.position, trailer.node.epoch);
+  install(node.term, end.position, trailer.node.term);
   install(node.digest, end.position, trailer.node.digest);
   if (settings.has(NodeSettings::starts_anew)) node.kept_from.raise(generation_of(end.position));
   settings.flags &= ~NodeSettings::of_one_record;

@@ -25,13 +25,13 @@ inline uint32_t member_flag(NodeSettings settings) {
 struct NodeRecord {
   // Of the last commit (replica/replica.h). During a rewrite these are instead the position after which the log is being
   // replaced, and the number that an undo goes back to.
-  uint64_t epoch = 0;
+  uint64_t term = 0;
   uint64_t digest = 0;
   NodeSettings settings;
 };
 
-inline NodeRecord standby_record(uint64_t epoch, uint64_t digest, bool by_quorum) {
-  return {epoch, digest, {NodeSettings::is_node | (by_quorum ? NodeSettings::by_quorum : 0)}};
+inline NodeRecord standby_record(uint64_t term, uint64_t digest, bool by_quorum) {
+  return {term, digest, {NodeSettings::is_node | (by_quorum ? NodeSettings::by_quorum : 0)}};
 }
 
 struct NodeTrailer {

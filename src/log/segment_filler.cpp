@@ -92,7 +92,7 @@ std::optional<platform::Nanos> SegmentFiller::step() {
   std::optional<SegmentSpace::Directly> directly;
   if (outlook.lead >= direct_lead_min || sometimes("segments.far_ahead")) {
     // Only under heavy load is a queue worth what it costs to end.
-    if (!queue_ && region_->flush.has_resident.get() != 0) queue_.emplace(region_.errors());
+    if (!queue_ && region_->flush.has_flush_thread.get() != 0) queue_.emplace(region_.errors());
     directly = {.queue = queue_ ? &*queue_ : nullptr};
   }
   if (!space.try_zero(*outlook.segment, std::min(space.zeroed(*outlook.segment) + 1, segment_bytes),

@@ -1,7 +1,7 @@
 #include "log/segment_space.h"
 
 #include "base/hooks.h"
-#include "log/twin.h"
+#include "log/second_copy.h"
 #include "shared/period.h"
 #include "shared/sighting.h"
 #include "shared/waiter.h"

@@ -1,4 +1,4 @@
-// The disk space of the log's segments. A segment and its twin always have the same, counted in bytes from their starts.
+// The disk space of the log's segments. A segment and its second copy always have the same, counted in bytes from their starts.
 //
 // *Allocated* bytes can be written on a full disk. *Zeroed* ones have also been written and synced once, and records go
 // only there. The first write to a block changes the file's metadata, and ext4 can lose that change after a sync has

@@ -3,14 +3,14 @@
 #include "api/state.h"
 #include "base/scope_exit.h"
 #include "files/pending_file.h"
-#include "ops/loose_blocks.h"
+#include "ops/salvage/loose_blocks.h"
 #include "platform/output.h"
 
 namespace wharf {
 namespace {
 
 const FileSet& files_behind(Database& database) {
-  return Database::State::engine_behind(database).pager().files();
+  return Database::State::engine_behind(database).handle().files();
 }
 
 platform::File open_existing(const platform::Path& path) {

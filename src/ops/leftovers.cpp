@@ -7,7 +7,7 @@
 namespace wharf {
 
 std::vector<Leftover> find_leftovers(Database& database) {
-  const FileSet& files = Database::State::engine_behind(database).pager().files();
+  const FileSet& files = Database::State::engine_behind(database).handle().files();
   const platform::Path own_log =
       log_path(files.path(), files.lookout() != nullptr
                                  ? read_file_header(files.main()).value_or(FileHeader{}).in_use.log_suffix

@@ -95,7 +95,7 @@ class Census {
   txn::Workspace& workspace_;
   PageReader& pages_;
   size_t sample_size_;
-  Deadline deadline_ = workspace_.pager().deadline();
+  Deadline deadline_ = workspace_.handle().deadline();
   double rows_ = 0;
   double page_count_ = 0;
   bool is_exact_ = true;

@@ -96,7 +96,7 @@ uint64_t thread_tag();
 // One pointer for each thread, null at first. It is api/running_body.cpp's.
 void*& thread_pointer();
 
-// One word for the whole process, 0 at first. It is pager/outcomes.cpp's.
+// One word for the whole process, 0 at first. It is handle/outcomes.cpp's.
 std::atomic<uint64_t>& process_counter();
 // The same, with a word for each key. Two keys may share one.
 std::atomic<uint64_t>& process_mark(uint64_t key);

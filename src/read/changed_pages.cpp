@@ -15,7 +15,7 @@ constexpr uint32_t pages_per_word = 64;
 ChangedPages::ChangedPages(const Log& log, const platform::File& file, LogPosition since,
                            const std::function<void()>& show_progress) {
   const Region& region = log.region();
-  const SheetSource source{
+  const MetadataSource source{
       .file = file, .grid = grid_of(region), .show_progress = show_progress, .mends = false};
   add_from_log(log, since);
   reached("changes.searched_log");

@@ -1,9 +1,9 @@
 // Reads only the sectors of a page that are needed, through the mapping of the main file, and checks each against the
-// page's print (read/page_prints.h).
+// page's checksum set (read/sector_checksums.h).
 #pragma once
 
 #include "read/page_builder.h"
-#include "read/page_prints.h"
+#include "read/sector_checksums.h"
 
 namespace wharf {
 
@@ -11,7 +11,7 @@ namespace wharf {
 class Skimmer final : public PartialPage {
  public:
   Skimmer(const Region& region, PageBuilder& builder)
-      : builder_(builder), prints_(region), sectors_(region.page_bytes()) {}
+      : builder_(builder), checksum_sets_(region), sectors_(region.page_bytes()) {}
 
   // Whether to go on with `begin`. If so, all that it needs is on its way from memory.
   bool prepare(PageId id);
@@ -23,16 +23,16 @@ class Skimmer final : public PartialPage {
   static constexpr uint32_t all_sectors = (1U << Sectors::count) - 1;
 
   bool try_finish(uint32_t first, uint32_t last);
-  void read_whole(bool leaves_print);
+  void read_whole(bool leaves_checksum_set);
 
   PageBuilder& builder_;
-  PagePrints prints_;
+  SectorChecksums checksum_sets_;
   Sectors sectors_;
   PageId id_ = 0;
   LogPosition at_{};
   MutableBytes page_;
   const char* image_ = nullptr;  // in the mapping
-  Print print_{};
+  ChecksumSet checksum_set_{};
   Buffer patch_;
   uint32_t verified_ = 0;  // a bit for each sector
   Buffer image_copy_;

@@ -11,7 +11,7 @@ constexpr uint64_t slice_bytes = 64 << 10;
 constexpr uint64_t slice_overlap = 16 << 10;  // for the record that crosses its end
 
 LoggedCommit described_by(const NodeRecord& node, const RecordHeader& record, Uptime uptime) {
-  return {{node.epoch, record.commit, node.digest},
+  return {{node.term, record.commit, node.digest},
           record.position,
           record.end(),
           {record.time(), uptime},
@@ -27,7 +27,7 @@ CommitNumber number_of_commit(const LoggedCommit& commit) {
 CommitLog::CommitLog(const Log& log)
     : log_(log),
       region_(log.region()),
-      reader_(log.file(), region_.header().segment_bytes, SegmentReader::Twin::if_needed) {}
+      reader_(log.file(), region_.header().segment_bytes, SegmentReader::SecondCopy::if_needed) {}
 
 void CommitLog::refresh() {
   while (region_->log.head.key() != seen_) {

@@ -58,8 +58,8 @@ bool is_same_database(const CopySource& a, const CopySource& b) {
 
 }  // namespace
 
-CopyReceiver::CopyReceiver(std::string directory, Pager* pager, const CopyPoint& own)
-    : directory_(std::move(directory)), pager_(pager) {
+CopyReceiver::CopyReceiver(std::string directory, Handle* handle, const CopyPoint& own)
+    : directory_(std::move(directory)), handle_(handle) {
   progress_.basis.own = own;
   if (!resume()) discard();
 }
@@ -78,8 +78,8 @@ bool CopyReceiver::resume() {
     images[group] = load<Part>(&bytes[sizeof saved + group * sizeof(Part)]);
 
   const bool is_first_copy = !images.empty();
-  if (is_first_copy != (pager_ == nullptr)) return false;
-  if (pager_ != nullptr && pager_->log().region().header().database_id != saved.source.database_id)
+  if (is_first_copy != (handle_ == nullptr)) return false;
+  if (handle_ != nullptr && handle_->log().region().header().database_id != saved.source.database_id)
     return false;
   const bool is_being_installed = basis().own == CopyPoint() && saved.next == saved.source.page_count;
   if (saved.basis.own != basis().own && !is_being_installed) return false;
@@ -98,7 +98,7 @@ bool CopyReceiver::resume() {
 void CopyReceiver::open_files(std::span<const Part> images) {
   spool_ = open_paced(path_of("spool"));
   saved_at_ = platform::now();
-  if (pager_ != nullptr) return;
+  if (handle_ != nullptr) return;
   const Grid grid(source().page_bytes, source().segment_bytes);
   main_ = open_paced(path_of("main"));
   whole_.emplace(main_->file(), std::bind_front(&PacedWriter::write, main_.get()), grid, images);
@@ -135,8 +135,8 @@ void CopyReceiver::begin_pass(const CopyHeader& header) {
 
 bool CopyReceiver::take(PageId first, ByteSpan part) {
   const CopyHeader header = checked_header(first, part);
-  if (pager_ != nullptr) {
-    const SessionHeader& session = pager_->log().region().header();
+  if (handle_ != nullptr) {
+    const SessionHeader& session = handle_->log().region().header();
     const CopySource ours{.database_id = session.database_id,
                           .page_bytes = session.page_bytes,
                           .segment_bytes = session.segment_bytes};
@@ -154,8 +154,8 @@ bool CopyReceiver::take(PageId first, ByteSpan part) {
   progress_.source = header.source;
   progress_.position_max = std::max(progress_.position_max, header.source.position);
 
-  Pager::LanePtr own;
-  if (pager_ != nullptr && basis().own != CopyPoint()) (own = pager_->lane())->pin(Start::durable);
+  Handle::LanePtr own;
+  if (handle_ != nullptr && basis().own != CopyPoint()) (own = handle_->lane())->pin(Start::durable);
   if (own && !own_runs_) own_runs_ = runs_surely_in_use(*own);
   PageId lowest = std::max(first, first_user_page);
   for (ByteSpan rest = part.subspan(sizeof header); !rest.empty(); rest = rest.subspan(source().page_bytes)) {
@@ -270,7 +270,7 @@ void CopyReceiver::install_as(const platform::Path& path, Confirming confirming,
                   whole.finish(from.page_count, from.database_id, horizon, from.root_features),
                   {.history_end = from.history_end,
                    .first_epoch = from.first_epoch,
-                   .node = standby_record(from.point.place.epoch, from.point.place.digest,
+                   .node = standby_record(from.point.place.term, from.point.place.digest,
                                           confirming == Confirming::by_quorum)});
   allocate_first_reserve(file);
   if (give_rights) give_rights(file.path());

@@ -7,7 +7,7 @@
 #pragma once
 
 #include "files/paced_writer.h"
-#include "pager/pager.h"
+#include "handle/handle.h"
 #include "replica/copy_format.h"
 #include "store/whole_file.h"
 #include "tree/run.h"
@@ -21,8 +21,8 @@ using GiveRights = std::function<void(const std::string& path)>;
 class CopyReceiver {
  public:
   // `directory` is on the database's file system, and nobody else uses it. `pager` is null for a first copy.
-  // `own` is the commit that the pager's snapshots end with, or all zeros if there are none to be had.
-  CopyReceiver(std::string directory, Pager* pager, const CopyPoint& own);
+  // `own` is the commit that the handle's snapshots end with, or all zeros if there are none to be had.
+  CopyReceiver(std::string directory, Handle* handle, const CopyPoint& own);
 
   const CopyBasis& basis() const { return progress_.basis; }
   const CopySource& source() const {
@@ -65,7 +65,7 @@ class CopyReceiver {
   void read_spool(const std::function<void(std::span<const ByteSpan> pages)>& visit) const;
 
   std::string directory_;
-  Pager* pager_;
+  Handle* handle_;
   Progress progress_;
   std::unique_ptr<PacedWriter> spool_;
   std::unique_ptr<PacedWriter> main_;

@@ -6,17 +6,17 @@
 
 namespace wharf::replica {
 
-CopySender::CopySender(Pager& pager, const std::function<std::optional<Place>(CommitNumber)>& place_of)
-    : pager_(pager),
-      lane_(pager.cold_lane()),
-      builder_(pager.log(), pager.files()),
-      grid_(grid_of(pager.log().region())) {
-  const Region& region = pager.log().region();
+CopySender::CopySender(Handle& handle, const std::function<std::optional<Place>(CommitNumber)>& place_of)
+    : handle_(handle),
+      lane_(handle.cold_lane()),
+      builder_(handle.log(), handle.files()),
+      grid_(grid_of(handle.log().region())) {
+  const Region& region = handle.log().region();
   const LogPosition position = lane_->pin(Start::durable);
   const CommitNumber number = lane_->point().number;
   const Epoch epoch = History(region, *lane_).epoch_of(number);
   const std::optional<Place> place = place_of(number);
-  if (!place) fail(Errc::busy, pager.path(), "keeps too little of its log for a copy to begin");
+  if (!place) fail(Errc::busy, handle.path(), "keeps too little of its log for a copy to begin");
   source_ = {.database_id = region.header().database_id,
              .first_epoch = region->history.first_epoch.load(),
              .point = {*place, epoch.tag},
@@ -77,7 +77,7 @@ std::vector<tree::Run> CopySender::choose(PageId first, const CopySince& since, 
 bool CopySender::may_have_changed(PageId id, LogPosition since) {
   if (since == no_position) return true;
   const auto found =
-      changed_since_.try_emplace(since, pager_.log(), pager_.files().main_reader(), since, [] {});
+      changed_since_.try_emplace(since, handle_.log(), handle_.files().main_reader(), since, [] {});
   return found.first->second.has(id);
 }
 

@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "pager/pager.h"
+#include "handle/handle.h"
 #include "read/changed_pages.h"
 #include "read/page_builder.h"
 #include "replica/copy_format.h"
@@ -24,9 +24,9 @@ struct CopySince {
 class CopySender {
  public:
   // Takes the snapshot, and makes no later use of `replica`. Errc::busy if the log has left it behind already.
-  CopySender(Pager& pager, Replica& replica)
-      : CopySender(pager, std::bind_front(&Replica::place_of, &replica)) {}
-  CopySender(Pager& pager, const std::function<std::optional<Place>(CommitNumber)>& place_of);
+  CopySender(Handle& handle, Replica& replica)
+      : CopySender(handle, std::bind_front(&Replica::place_of, &replica)) {}
+  CopySender(Handle& handle, const std::function<std::optional<Place>(CommitNumber)>& place_of);
 
   const CopySource& source() const { return source_; }
   std::vector<Point> epoch_ends();  // the last commit of each epoch that the snapshot remembers, newest first
@@ -47,7 +47,7 @@ class CopySender {
   void add_page(PageId id, LogPosition since, Part& part);
   bool is_leaked(PageId id);
 
-  Pager& pager_;
+  Handle& handle_;
   std::unique_ptr<Lane> lane_;
   PageBuilder builder_;
   Grid grid_;

@@ -14,7 +14,7 @@ LogPosition Recorder::commit(const Build& build, const NodeEdit& edit, const std
     if (build) build(committer().draft());
     return true;
   };
-  return order_edits(committer(), std::cref(build_draft), pager_.deadline(), shrink).value();
+  return order_edits(committer(), std::cref(build_draft), handle_.deadline(), shrink).value();
 }
 
 LogPosition Recorder::local(const Build& build, const Change& change, const std::function<void()>& shrink) {
@@ -35,13 +35,13 @@ void Recorder::change_durably(const Change& change) {
 void Recorder::open_generation(const NodeEdit& edit) {
   committer().act_for_relay(&edit, /*has_rows=*/false);
   const ScopeExit end([&]() noexcept { committer().act_for_relay(nullptr); });
-  committer().open_generation(pager_.deadline());
+  committer().open_generation(handle_.deadline());
 }
 
 // Copies that end with the same commit get the same digest, so one from just before can follow these files. A database
 // that was restored from a backup gets another, since its pages differ.
 void Recorder::become_node(NodeSettings settings) try {
-  pager_.check_has_write_access();
+  handle_.check_has_write_access();
   const Region& region = committer().region();
   committer().settle_head();
   if (node_settings(region).stays_node()) return;
@@ -60,7 +60,7 @@ void Recorder::become_node(NodeSettings settings) try {
 }
 
 void Recorder::sync() {
-  committer().await_flush(committer().region()->log.head.key(), pager_.deadline());
+  committer().await_flush(committer().region()->log.head.key(), handle_.deadline());
 }
 
 }  // namespace wharf::replica

@@ -1,7 +1,7 @@
 // How a relay orders its records: through the same loop as any commit, with a say in their trailers.
 #pragma once
 
-#include "pager/pager.h"
+#include "handle/handle.h"
 
 namespace wharf::replica {
 
@@ -11,7 +11,7 @@ struct IsOutdated {};
 
 class Recorder {
  public:
-  explicit Recorder(Pager& pager) : pager_(pager), lane_(pager.lane()) {}
+  explicit Recorder(Handle& handle) : handle_(handle), lane_(handle.lane()) {}
 
   using Build = std::function<void(Draft&)>;
   // Returns where the record ends. `shrink` is as for order_edits.
@@ -29,8 +29,8 @@ class Recorder {
   Committer& committer() { return lane_->committer(); }
 
  private:
-  Pager& pager_;
-  Pager::LanePtr lane_;
+  Handle& handle_;
+  Handle::LanePtr lane_;
 };
 
 }  // namespace wharf::replica

@@ -4,8 +4,8 @@
 #include "base/hooks.h"
 #include "base/scope_exit.h"
 #include "files/archive_status.h"
+#include "handle/freshness.h"
 #include "history/epoch_opener.h"
-#include "pager/freshness.h"
 #include "replica/lookout.h"
 #include "replica/rewriter.h"
 #include "replica/wire.h"
@@ -20,13 +20,13 @@ constexpr platform::Nanos note_interval = 100 * platform::millisecond;
 }  // namespace
 
 struct Replica::Parts {
-  Parts(Pager& of_pager, bool for_spare, BeforeGivingUp before_giving_up)
-      : pager(of_pager),
-        is_spare(for_spare),
-        rewriter(pager, recorder, commits, std::move(before_giving_up)) {}
+  Parts(Handle& of_handle, bool for_fallback, BeforeGivingUp before_giving_up)
+      : handle(of_handle),
+        is_fallback(for_fallback),
+        rewriter(handle, recorder, commits, std::move(before_giving_up)) {}
 
   void require(bool condition, std::string_view otherwise) const {
-    if (!condition) fail(Errc::invalid_argument, pager.path(), otherwise);
+    if (!condition) fail(Errc::invalid_argument, handle.path(), otherwise);
   }
   // Before the node takes anything from another.
   void end_tenure() {
@@ -53,9 +53,9 @@ struct Replica::Parts {
     return commits;
   }
   bool is_copying() const { return node_settings(region).has(NodeSettings::copying); }
-  void flush_later() { pager.outcomes().flush_later(pager.ordered()); }
+  void flush_later() { handle.outcomes().flush_later(handle.ordered()); }
   void open(Opened how) {
-    if (!is_spare) lock.take(how);
+    if (!is_fallback) lock.take(how);
     if (is_opened(region, how)) return;
     reached("replica.opens_session");
     const auto flag = static_cast<uint32_t>(how);
@@ -66,17 +66,17 @@ struct Replica::Parts {
   void log_confirmed();
   void notice_reused_numbers(const Place& next);
 
-  Pager& pager;
-  const bool is_spare;
-  const Region& region = pager.log().region();
+  Handle& handle;
+  const bool is_fallback;
+  const Region& region = handle.log().region();
   NodeState& node = region->node;
-  WriteGate gate{pager.log()};
-  RelayLock lock{pager.files().main()};
-  Recorder recorder{pager};
-  CommitLog commits{pager.log()};
+  WriteGate gate{handle.log()};
+  RelayLock lock{handle.files().main()};
+  Recorder recorder{handle};
+  CommitLog commits{handle.log()};
   Rewriter rewriter;
   Lookout lookout{region};
-  bool must_sync = !is_spare;
+  bool must_sync = !is_fallback;
   LogPosition list_end{};  // of the last commit that may have stored a list of hosts
   platform::Nanos next_note = 0;
   std::vector<Arrival> arrivals;
@@ -86,7 +86,7 @@ struct Replica::Parts {
 // Each record says what is confirmed. When none follows, one is made for that, or a restart would show an older state.
 void Replica::Parts::log_confirmed() {
   const platform::Nanos now = platform::now();
-  if (now < next_note || is_spare) return;
+  if (now < next_note || is_fallback) return;
   next_note = now + note_interval;
   if (has_tail(region) || node.logged_confirmed.load() >= node.released.point().commit) return;
   reached("replica.logs_confirmed");
@@ -95,15 +95,15 @@ void Replica::Parts::log_confirmed() {
 }
 
 void Replica::Parts::notice_reused_numbers(const Place& next) {
-  if (commits.last().number == node.undone_after.load() && next.epoch == node.undone_epoch.load() &&
+  if (commits.last().number == node.undone_after.load() && next.term == node.undone_term.load() &&
       next.digest != node.undone_digest.load())
     node.reused_after.compare_exchange(0, node.undone_after.load());
 }
 
-Replica::Replica(Pager& pager, bool is_spare, BeforeGivingUp before_giving_up)
-    : parts_(std::make_unique<Parts>(pager, is_spare, std::move(before_giving_up))) {
+Replica::Replica(Handle& handle, bool is_fallback, BeforeGivingUp before_giving_up)
+    : parts_(std::make_unique<Parts>(handle, is_fallback, std::move(before_giving_up))) {
   Parts& parts = *parts_;
-  if (is_spare) return;
+  if (is_fallback) return;
   // A lone database is its own primary, and an earlier relay may have opened this session.
   if (mode() < NodeMode::shut_primary || is_opened_as_primary()) open_as_primary();
   if (mode() == NodeMode::quorum_member) parts.open(Opened::in_quorum);
@@ -116,13 +116,13 @@ Replica::Replica(Pager& pager, bool is_spare, BeforeGivingUp before_giving_up)
   }
   const std::optional<Error> error = caught([&] { parts.finish_what_was_begun(); }, Errc::busy);
   if (error && !is_copying()) throw Error(*error);
-  if (error) pager.errors().record("replica.undo", error->what());
+  if (error) handle.errors().record("replica.undo", error->what());
   // Now, since the host may be cut off again before a reader comes.
   if (mode() == NodeMode::shut_quorum_member) ask_for_round(parts.region);
 }
 
 Replica::~Replica() {
-  if (!parts_->is_spare) parts_->node.held_from.store(0);
+  if (!parts_->is_fallback) parts_->node.held_from.store(0);
 }
 
 Place Replica::last() {
@@ -195,7 +195,7 @@ void Replica::append(std::span<const Shipped> commits) {
     bytes += commit.bytes.size();
   }
   if (!commits.empty()) parts.notice_reused_numbers(commits.front().place);
-  parts.recorder.committer().throttle_relay(bytes, parts.pager.deadline());
+  parts.recorder.committer().throttle_relay(bytes, parts.handle.deadline());
 
   const ScopeExit flush([&]() noexcept { parts.flush_later(); });
   const Arrival* arrival = nullptr;
@@ -210,7 +210,7 @@ void Replica::append(std::span<const Shipped> commits) {
     step.number = place.number;
     step.clock = arrival->clock;
     step.trailer.node =
-        standby_record(place.epoch, place.digest, arrival->by_quorum || own.has(NodeSettings::by_quorum));
+        standby_record(place.term, place.digest, arrival->by_quorum || own.has(NodeSettings::by_quorum));
     step.trailer.node.settings.keep_kib = own.keep_kib;
     if (!arrival->is_confirmed) return;
     step.trailer.confirmed = place.number;
@@ -220,10 +220,10 @@ void Replica::append(std::span<const Shipped> commits) {
   bool has_checkpointed = false;
   const std::function<void()> shrink = [&] {
     if (std::exchange(has_checkpointed, true)) {
-      fail(Errc::limit_exceeded, parts.pager.path(), "cannot hold commit ", arrival->place.number,
+      fail(Errc::limit_exceeded, parts.handle.path(), "cannot hold commit ", arrival->place.number,
            " in one record; give it as many Geometry::index_buckets as the primary has");
     }
-    parts.pager.checkpoint(parts.pager.deadline());
+    parts.handle.checkpoint(parts.handle.deadline());
   };
   for (const Arrival& next : parts.arrivals) {
     arrival = &next;
@@ -247,8 +247,8 @@ bool Replica::is_copying() const {
 
 void Replica::put_pages(std::span<const PageBody> pages) {
   parts_->require(is_copying(), "is taking no copy");
-  parts_->recorder.committer().throttle_relay(pages.size() * parts_->pager.body_bytes(),
-                                              parts_->pager.deadline());
+  parts_->recorder.committer().throttle_relay(pages.size() * parts_->handle.body_bytes(),
+                                              parts_->handle.deadline());
   parts_->rewriter.put_pages(pages);
 }
 
@@ -271,11 +271,11 @@ void Replica::confirm(CommitNumber number) {
   announce_confirmed(parts.region);
 }
 
-Place Replica::begin_epoch(uint64_t epoch, Confirming confirming, std::string_view host_list) {
+Place Replica::begin_term(uint64_t term, Confirming confirming, std::string_view host_list) {
   Parts& parts = *parts_;
   const bool alone = confirming == Confirming::alone;
   parts.require(!is_copying(), "cannot lead until its copy has ended");
-  parts.require(epoch > last().epoch, "has a commit of that epoch, or of a later one");
+  parts.require(term > last().term, "has a commit of that epoch, or of a later one");
   if (!alone || !confirms_alone()) {
     allow_writes(false);
     parts.region->history.epoch.store(draw_epoch_tag());  // the last one's numbers may have been undone
@@ -287,14 +287,14 @@ Place Replica::begin_epoch(uint64_t epoch, Confirming confirming, std::string_vi
   const auto edit = [&](NodeStep& step) {
     NodeRecord& node = step.trailer.node;
     const uint32_t way = alone ? NodeSettings::confirms_alone : NodeSettings::by_quorum;
-    node = {epoch, digest, {NodeSettings::is_node | way, node.settings.keep_kib}};
+    node = {term, digest, {NodeSettings::is_node | way, node.settings.keep_kib}};
   };
   const auto build = [&](Draft& draft) {
     if (!host_list.empty()) tree::write_host_list(draft, host_list);
     opener.finish_build(parts.recorder.committer());
   };
   parts.list_end = parts.recorder.commit(build, edit);
-  const Place first{epoch, parts.recorder.committer().number(), digest};
+  const Place first{term, parts.recorder.committer().number(), digest};
   parts.flush_later();
   if (!alone) return first;
   open_as_primary();
@@ -305,7 +305,7 @@ Place Replica::begin_epoch(uint64_t epoch, Confirming confirming, std::string_vi
 // A list that was ordered, and whose sync failed, must not be passed over: the next would be built without its change.
 std::string Replica::host_list() {
   if (parts_->list_end > parts_->region->flush.durable.point().position) parts_->recorder.sync();
-  const Pager::LanePtr lane = parts_->pager.lane();
+  const Handle::LanePtr lane = parts_->handle.lane();
   lane->pin(Start::durable);
   return tree::read_host_list(*lane);
 }
@@ -383,8 +383,8 @@ bool Replica::has_quorum() const {
 }
 
 void Replica::leave() {
-  if (!confirms_alone()) begin_epoch(last().epoch + 1, Confirming::alone);
-  const bool has_archive = !archive::read_statuses(parts_->pager.files().main().path()).empty();
+  if (!confirms_alone()) begin_term(last().term + 1, Confirming::alone);
+  const bool has_archive = !archive::read_statuses(parts_->handle.files().main().path()).empty();
   parts_->recorder.change_durably([&](NodeRecord& node) {
     node.settings = {node.settings.flags | NodeSettings::has_left, has_archive ? node.settings.keep_kib : 0};
   });
@@ -399,18 +399,18 @@ void Replica::set_log_keep_bytes(uint64_t bytes) {
 
 void Replica::hold_log_after(std::optional<CommitNumber> number) {
   Parts& parts = *parts_;
-  parts.node.holder.store(parts.pager.incarnation());
+  parts.node.holder.store(parts.handle.incarnation());
   parts.node.held_from.store(number ? parts.fresh_commits().generation_after(*number) : 0);
 }
 
-uint64_t Replica::read_ticket() const {
-  return parts_->node.read_ticket.load();
+uint64_t Replica::read_index() const {
+  return parts_->node.read_index.load();
 }
 
 // The session is opened first, so that one who has had its round finds it open.
-void Replica::release_reads(uint64_t ticket) {
-  if (ticket != 0 && is_in_quorum(parts_->region)) parts_->open(Opened::in_quorum);
-  if (parts_->node.released_ticket.raise(ticket)) Bell(parts_->node.readers_bell).ring();
+void Replica::release_reads(uint64_t read_index) {
+  if (read_index != 0 && is_in_quorum(parts_->region)) parts_->open(Opened::in_quorum);
+  if (parts_->node.released_read_index.raise(read_index)) Bell(parts_->node.readers_bell).ring();
 }
 
 void Replica::note_primary(std::string_view address, CommitNumber confirmed_there) {

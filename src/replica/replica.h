@@ -10,7 +10,7 @@
 #include <string>
 #include <vector>
 
-#include "pager/pager.h"
+#include "handle/handle.h"
 #include "shared/node.h"
 
 namespace wharf::replica {
@@ -18,7 +18,7 @@ namespace wharf::replica {
 // One commit, and the history that ends with it. It is the same on every node. Commits that share a record travel
 // as one, under the last one's number, so numbers can be skipped.
 struct Place {
-  uint64_t epoch = 0;  // the cluster's: one primary's reign. It is 0 until the first begins
+  uint64_t term = 0;  // the cluster's: one primary's reign. It is 0 until the first begins
   CommitNumber number = 0;
   uint64_t digest = 0;  // of the commit and of its parent's digest
 
@@ -54,15 +54,15 @@ enum class Confirming {
 using BeforeGivingUp = std::function<void()>;
 
 // One at a time for each database, which the caller must see to. For one thread at a time, but for await_news.
-// Every call may throw Error, and one that orders records waits for room for at most the pager's timeout.
+// Every call may throw Error, and one that orders records waits for room for at most the handle's timeout.
 class Replica {
  public:
   // Finishes an undo that was interrupted. A database that is in no cluster becomes a primary that confirms alone.
   //
-  // A *spare* does neither, and may be beside another on a primary, until that one appends, undoes or copies. It only reads,
+  // A *fallback sender* does neither, and may be beside another on a primary, until that one appends, undoes or copies. It only reads,
   // confirms and releases reads.
   explicit Replica(
-      Pager& pager, bool is_spare = false, BeforeGivingUp before_giving_up = [] {});
+      Handle& handle, bool is_fallback = false, BeforeGivingUp before_giving_up = [] {});
   Replica(const Replica&) = delete;
   Replica& operator=(const Replica&) = delete;
   ~Replica();
@@ -99,9 +99,9 @@ class Replica {
   void end_copy(const Place& place);  // which is then kept, confirmed and last. It waits for a sync
   bool is_copying() const;
 
-  // Orders an epoch's first commit, and leaves writes forbidden. With Confirming::alone it is a promotion instead: it
+  // Orders a term's first commit, and leaves writes forbidden. With Confirming::alone it is a promotion instead: it
   // confirms the whole log, allows writes and waits for a sync. Any list of hosts is stored by that same commit.
-  Place begin_epoch(uint64_t epoch, Confirming confirming, std::string_view host_list = {});
+  Place begin_term(uint64_t term, Confirming confirming, std::string_view host_list = {});
   // The bytes of tree/host_list_room.h, as of the confirmed commit. The second call waits for a sync. It is for a primary of
   // lagging standbys, even one whose writes have just been forbidden.
   std::string host_list();
@@ -131,15 +131,15 @@ class Replica {
   // The log after that commit is kept as well, up to the size of the database, until the next call or this handle's end.
   void hold_log_after(std::optional<CommitNumber> number);
 
-  // A reader that wants the latest state takes the next ticket, from 1. This is the last one taken.
-  uint64_t read_ticket() const;
+  // A reader that wants the latest state takes the next read index, from 1. This is the last one taken.
+  uint64_t read_index() const;
   // A lower one than before changes nothing. On a quorum's host the first opens the session, and one is taken for that.
-  void release_reads(uint64_t ticket);
+  void release_reads(uint64_t read_index);
 
   // For Database::role and the stats. Call it whenever the primary is heard from.
   void note_primary(std::string_view address, CommitNumber confirmed_there);
 
-  // Sleeps until a flush has begun or ended or a reader has taken a ticket, or for at most `longest`. Pass the last
+  // Sleeps until a flush has begun or ended or a reader has taken a read index, or for at most `longest`. Pass the last
   // result, or 0. Any thread may call it.
   uint32_t await_news(uint32_t seen, platform::Nanos longest) const;
   // Under heavy load, stays awake a little for such news, or for `has_input`. True if any came.

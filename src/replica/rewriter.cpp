@@ -19,14 +19,14 @@ void Rewriter::undo_to(CommitNumber number) {
                             return false;
                           });
   if (!from || number < region_->node.released.point().commit) {
-    fail(Errc::invalid_argument, pager_.path(), "cannot go back to commit ", number,
+    fail(Errc::invalid_argument, handle_.path(), "cannot go back to commit ", number,
          ": it has no such commit, or has confirmed a later one");
   }
   if (NodeState& node = region_->node; node.reused_after.load() == 0) {
     node.undone_after.store(number);
     node.undone_to.store(commits_.last().number);
     node.undone_digest.store(first.digest);
-    node.undone_epoch.store(first.epoch);
+    node.undone_term.store(first.term);
   }
   recorder_.local({}, [&](NodeRecord& node) {
     node = {number_of(*from), number, node.settings};
@@ -40,11 +40,11 @@ void Rewriter::undo_to(CommitNumber number) {
 void Rewriter::finish_undo() {
   const NodeRecord node = node_record(region_);
   if (!node.settings.has(NodeSettings::undoing)) return;
-  const LogPosition from{node.epoch};
+  const LogPosition from{node.term};
   recorder_.sync();
   commits_.refresh();
   const std::optional<LoggedCommit> goal = commits_.find(node.digest);
-  const Pager::LanePtr before = pager_.lane();
+  const Handle::LanePtr before = handle_.lane();
   PROTOCOL(region_, goal && before->pin_at(from));
 
   const std::vector<Touched> pages = pages_changed_after(from);
@@ -75,19 +75,19 @@ void Rewriter::give_up_history(PageId unreadable) {
   recorder_.open_generation([&](NodeStep& step) {
     NodeRecord& node = step.trailer.node;
     step.number = released.commit;
-    node = {std::min(node.epoch, number_of(released.position)), 0, node.settings};
+    node = {std::min(node.term, number_of(released.position)), 0, node.settings};
     node.settings.flags = (node.settings.flags & ~NodeSettings::undoing) | NodeSettings::copying;
   });
   announce_confirmed(region_);
   CommitWaiters(region_).wake_everyone();
-  fail(Errc::busy, pager_.path(), "cannot read page ", unreadable,
+  fail(Errc::busy, handle_.path(), "cannot read page ", unreadable,
        " to take back a commit, so it takes a fresh copy");
 }
 
 std::vector<Rewriter::Touched> Rewriter::pages_changed_after(LogPosition position) {
   std::map<PageId, bool> first_is_whole;
-  const Log& log = pager_.log();
-  log.scan(log.spans(position, pager_.durable()), [&](ByteSpan record) {
+  const Log& log = handle_.log();
+  log.scan(log.spans(position, handle_.durable()), [&](ByteSpan record) {
     if (load<RecordHeader>(record.data()).kind != RecordKind::commit) return;
     for_each_entry(record, [&](uint32_t /*offset*/, const EntryHeader& entry) {
       first_is_whole.emplace(entry.page(), entry.whole());
@@ -100,9 +100,9 @@ std::vector<Rewriter::Touched> Rewriter::pages_changed_after(LogPosition positio
 }
 
 void Rewriter::in_chunks(size_t count, const std::function<void(Draft&, size_t)>& put) {
-  size_t chunk = sometimes("replica.tiny_chunk") ? 1 : pager_.commit_pages_max() / 2;
+  size_t chunk = sometimes("replica.tiny_chunk") ? 1 : handle_.commit_pages_max() / 2;
   const auto shrink = [&] {
-    if (chunk == 1) fail(Errc::limit_exceeded, pager_.path(), "has no room in its log for one page");
+    if (chunk == 1) fail(Errc::limit_exceeded, handle_.path(), "has no room in its log for one page");
     chunk /= 2;
   };
   for (size_t first = 0; first < count; first += chunk) {
@@ -119,7 +119,7 @@ void Rewriter::end(const Place& place, uint32_t flags) {
   recorder_.open_generation([&](NodeStep& step) {
     NodeRecord& node = step.trailer.node;
     step.number = place.number;
-    node = {place.epoch,
+    node = {place.term,
             place.digest,
             {NodeSettings::is_node | NodeSettings::ends_rewrite | flags |
                  (node.settings.flags & NodeSettings::by_quorum),
@@ -144,10 +144,10 @@ void Rewriter::begin_copy() {
 void Rewriter::put_pages(std::span<const PageBody> pages) {
   const auto is_page = [&](const PageBody& page) {
     return page.id >= first_user_page && page.id < limits::pages_max &&
-           page.body.size() == pager_.body_bytes();
+           page.body.size() == handle_.body_bytes();
   };
   if (!std::ranges::all_of(pages, is_page))
-    fail(Errc::corrupt, pager_.path(), "was sent a copy with a malformed page");
+    fail(Errc::corrupt, handle_.path(), "was sent a copy with a malformed page");
   in_chunks(pages.size(), [&](Draft& draft, size_t index) {
     std::memcpy(draft.create(pages[index].id), pages[index].body.data(), draft.body_bytes());
   });

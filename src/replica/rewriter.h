@@ -12,9 +12,9 @@ namespace wharf::replica {
 
 class Rewriter {
  public:
-  Rewriter(Pager& pager, Recorder& recorder, CommitLog& commits, BeforeGivingUp before_giving_up)
-      : pager_(pager),
-        region_(pager.log().region()),
+  Rewriter(Handle& handle, Recorder& recorder, CommitLog& commits, BeforeGivingUp before_giving_up)
+      : handle_(handle),
+        region_(handle.log().region()),
         recorder_(recorder),
         commits_(commits),
         before_giving_up_(std::move(before_giving_up)) {}
@@ -37,7 +37,7 @@ class Rewriter {
   void end(const Place& place, uint32_t flags);
   [[noreturn]] void give_up_history(PageId unreadable);
 
-  Pager& pager_;
+  Handle& handle_;
   const Region& region_;
   Recorder& recorder_;
   CommitLog& commits_;

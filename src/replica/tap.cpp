@@ -1,8 +1,8 @@
 #include "replica/tap.h"
 
 #include "base/hooks.h"
+#include "handle/settle.h"
 #include "log/delta.h"
-#include "pager/settle.h"
 #include "replica/recorder.h"
 #include "shared/confirmed.h"
 #include "tree/root_record.h"
@@ -13,8 +13,8 @@ namespace {
 constexpr uint64_t usual_keep_bytes_min = uint64_t{256} << 20;
 constexpr uint64_t usual_keep_bytes_max = uint64_t{8} << 30;
 
-[[noreturn]] void fail_rewritten(const Pager& pager) {
-  fail(Errc::busy, pager.path(), "was being rewritten by its relay");
+[[noreturn]] void fail_rewritten(const Handle& handle) {
+  fail(Errc::busy, handle.path(), "was being rewritten by its relay");
 }
 
 Moment moment_of(const LoggedCommit& commit, uint64_t tag) {
@@ -40,17 +40,17 @@ uint64_t tag_after(std::span<const ForeignEntry> entries, uint64_t tag) {
 }  // namespace
 
 // Each change is a record, so it follows the database's size only in steps.
-uint64_t usual_log_keep_bytes(const Pager& pager) {
-  const uint64_t quarter = std::bit_floor(pager.files().main().status().size / 16) * 4;
+uint64_t usual_log_keep_bytes(const Handle& handle) {
+  const uint64_t quarter = std::bit_floor(handle.files().main().status().size / 16) * 4;
   return std::max(std::clamp(quarter, usual_keep_bytes_min, usual_keep_bytes_max),
-                  uint64_t{node_settings(pager.log().region()).keep_kib} << 10);
+                  uint64_t{node_settings(handle.log().region()).keep_kib} << 10);
 }
 
-void keep_log_of_lone(Pager& pager, uint64_t bytes) try {
-  pager.check_has_write_access();
-  const Region& region = pager.log().region();
+void keep_log_of_lone(Handle& handle, uint64_t bytes) try {
+  handle.check_has_write_access();
+  const Region& region = handle.log().region();
   const uint32_t kib = NodeSettings::kib_for(bytes);
-  Recorder recorder(pager);
+  Recorder recorder(handle);
   if (!is_node(region) && kib != 0) recorder.become_node({NodeSettings::has_left, kib});
   const NodeSettings now = node_settings(region);
   // Another archiver or a relay may have ordered that, and a crash would take back the digest with which the log begins.
@@ -70,8 +70,8 @@ void Tap::refresh() {
   const LogPoint before = wharf::confirmed(region_);
   confirmed_ = {};
   commits_.refresh();
-  if (node_settings(region_).has(NodeSettings::copying)) fail_rewritten(pager_);
-  settle_read(pager_, nullptr, before.position, pager_.deadline());
+  if (node_settings(region_).has(NodeSettings::copying)) fail_rewritten(handle_);
+  settle_read(handle_, nullptr, before.position, handle_.deadline());
   confirmed_ = {before.position, std::min(before.commit, wharf::confirmed(region_).commit)};
 }
 
@@ -83,9 +83,9 @@ Holds Tap::holds(const Moment& commit) {
   return commit.number < commits_.kept().number ? Holds::too_old : Holds::no;
 }
 
-uint64_t Tap::cluster_epoch_of(const Moment& commit) {
+uint64_t Tap::term_of(const Moment& commit) {
   const std::optional<LoggedCommit> own = commits_.find(commit.number);
-  return own && own->place.digest == commit.digest && !own->is_lone ? own->place.epoch : 0;
+  return own && own->place.digest == commit.digest && !own->is_lone ? own->place.term : 0;
 }
 
 void Tap::for_each_after(Moment parent, const Visit& visit) {
@@ -105,13 +105,13 @@ void Tap::for_each_after(Moment parent, const Visit& visit) {
 Tap::Copy Tap::begin_copy() {
   const LogPosition rewrite_ended = region_->node.rewrite_ended.load();
   std::optional<LoggedCommit> last;
-  auto pages = std::make_unique<CopySender>(pager_, [&](CommitNumber number) {
+  auto pages = std::make_unique<CopySender>(handle_, [&](CommitNumber number) {
     refresh();
     last = commits_.find(number);
     return last ? std::optional(last->place) : std::nullopt;
   });
   if (region_->node.rewrite_ended.load() != rewrite_ended)  // that number may be another commit's by now
-    fail_rewritten(pager_);
+    fail_rewritten(handle_);
   const Moment moment = moment_of(last.value(), pages->source().point.tag);
   return {std::move(pages), moment};
 }

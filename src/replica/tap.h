@@ -29,21 +29,21 @@ struct Moment {
 };
 
 // For one who was given no size. It is never less than the database keeps already, since somebody may have asked for that.
-uint64_t usual_log_keep_bytes(const Pager& pager);
+uint64_t usual_log_keep_bytes(const Handle& handle);
 
 // With 0 it keeps none again. A member of a cluster is left as it is, since its relay decides.
-void keep_log_of_lone(Pager& pager, uint64_t bytes);
+void keep_log_of_lone(Handle& handle, uint64_t bytes);
 
 // For a node, and one thread at a time. Every call may throw Error.
 class Tap {
  public:
-  explicit Tap(Pager& pager) : pager_(pager) {}
+  explicit Tap(Handle& handle) : handle_(handle) {}
 
   // Takes in the commits that have been confirmed. The next four answer as of this.
   void refresh();
   LogPoint confirmed() const { return confirmed_; }
   Holds holds(const Moment& commit);
-  uint64_t cluster_epoch_of(const Moment& commit);  // 0 unless it holds that, as a cluster's
+  uint64_t term_of(const Moment& commit);  // 0 unless it holds that, as a cluster's
   // Visits the commits after one that it holds, until that returns false. It stops early if the log has moved on.
   using Visit = std::function<bool(const Moment& commit, std::span<const ForeignEntry> entries)>;
   void for_each_after(Moment parent, const Visit& visit);
@@ -56,9 +56,9 @@ class Tap {
   Copy begin_copy();
 
  private:
-  Pager& pager_;
-  const Region& region_ = pager_.log().region();
-  CommitLog commits_{pager_.log()};
+  Handle& handle_;
+  const Region& region_ = handle_.log().region();
+  CommitLog commits_{handle_.log()};
   LogPoint confirmed_;
   std::vector<ForeignEntry> entries_;
 };

@@ -52,7 +52,7 @@ bool read_entries(const Region& region, ByteSpan rest, std::vector<ForeignEntry>
 Shipped ship(ByteSpan record, const Place& parent, bool is_confirmed) {
   const auto header = load<RecordHeader>(record.data());
   const NodeRecord node = trailer_of(record).value().node;
-  Shipped commit{{node.epoch, header.commit, node.digest}, {}};
+  Shipped commit{{node.term, header.commit, node.digest}, {}};
   std::string& bytes = commit.bytes;
   const auto add = [&](ByteSpan part) { bytes.append(part.data(), part.size()); };
   bytes.reserve(record.size());
@@ -73,7 +73,7 @@ Arrival unpack(const Region& region, const Shipped& commit, const Place& parent,
   const ByteSpan bytes = commit.bytes;
   const size_t first = entries.size();
   if (bytes.size() >= sizeof(WireHeader) && is_sealed(bytes, seed_of(parent, commit.place)) &&
-      commit.place.number > parent.number && commit.place.epoch >= parent.epoch) {
+      commit.place.number > parent.number && commit.place.term >= parent.term) {
     const auto [sum, flags, clock] = load<WireHeader>(bytes.data());
     if ((flags & ~(WireHeader::by_quorum | WireHeader::is_confirmed)) == 0 && clock.time <= record_time_max &&
         read_entries(region, bytes.subspan(sizeof(WireHeader)), entries)) {
@@ -85,8 +85,8 @@ Arrival unpack(const Region& region, const Shipped& commit, const Place& parent,
               clock};
     }
   }
-  fail(Errc::corrupt, region.path(), "was sent commit ", commit.place.number, " of epoch ",
-       commit.place.epoch, ", which is damaged or does not follow commit ", parent.number,
+  fail(Errc::corrupt, region.path(), "was sent commit ", commit.place.number, " of epoch ", commit.place.term,
+       ", which is damaged or does not follow commit ", parent.number,
        " of this history; nothing was appended");
 }
 

@@ -71,7 +71,7 @@ inline NodeMode node_mode(const Region& region) {
   if (!is_node(region)) return NodeMode::lone;
   const NodeSettings settings = node_settings(region);
   if (!settings.is_member())
-    return region->node.epoch.load().value == 0 ? NodeMode::archived : NodeMode::former_member;
+    return region->node.term.load().value == 0 ? NodeMode::archived : NodeMode::former_member;
   if (settings.has(NodeSettings::confirms_alone))
     return is_opened(region, Opened::as_primary) ? NodeMode::lagging_primary : NodeMode::shut_primary;
   if (!settings.has(NodeSettings::by_quorum)) return NodeMode::lagging_standby;

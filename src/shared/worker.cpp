@@ -25,7 +25,8 @@ bool Worker::raise_to(State wanted) noexcept {
     if (state != unstarted) return true;
     try {
       const std::lock_guard lock(thread_mutex_);
-      thread_.emplace([this] { lifelines_ != nullptr ? lifelines_->carry([this] { run(); }) : run(); });
+      thread_.emplace(
+          [this] { liveness_futexes_ != nullptr ? liveness_futexes_->carry([this] { run(); }) : run(); });
       return true;
     } catch (const std::exception& error) {
       errors_.record("thread.start", error.what());

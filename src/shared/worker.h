@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "base/error_log.h"
-#include "platform/lifeline.h"
+#include "platform/liveness_futex.h"
 #include "platform/process.h"
 
 namespace wharf {
@@ -32,7 +32,7 @@ class Worker {
   [[nodiscard]] bool try_nudge() noexcept { return raise_to(nudged); }
   void stop() noexcept;  // for good
   // Its threads will carry those. Call it before the first starts.
-  void tie_to(platform::Lifelines& lifelines) { lifelines_ = &lifelines; }
+  void tie_to(platform::LivenessFutexes& liveness_futexes) { liveness_futexes_ = &liveness_futexes; }
   bool has_started() const { return state_.load() != unstarted; }
 
  private:
@@ -46,7 +46,7 @@ class Worker {
   const ErrorLog& errors_;
   const char* name_;
   std::function<std::optional<platform::Nanos>()> step_;
-  platform::Lifelines* lifelines_ = nullptr;
+  platform::LivenessFutexes* liveness_futexes_ = nullptr;
   platform::Mutex step_mutex_;  // between stand-ins, and a thread that starts meanwhile
   platform::Atomic<uint32_t> state_{};
   platform::Mutex thread_mutex_;  // a thread may end, and be replaced, before its starter has returned

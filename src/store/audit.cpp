@@ -14,7 +14,7 @@ class Audit {
   void run() {
     for (;;) {
       ref_ = newest_root_();
-      const std::optional<Error> damage = caught([&] { read_sheets(); }, Errc::corrupt, Errc::io);
+      const std::optional<Error> damage = caught([&] { read_metadata_blocks(); }, Errc::corrupt, Errc::io);
       if (!damage) break;
       if (!is_outdated()) throw Error(*damage);
     }
@@ -28,10 +28,10 @@ class Audit {
  private:
   // What a leaf says of blocks.
   struct Leaf {
-    SheetRef ref;
+    MetadataRef ref;
     std::vector<Extent> owned;
     std::map<uint32_t, std::vector<Extent>> bundles;  // by zone, within which they may share blocks
-    Tray sheaves;
+    DeltaBuffer delta_runs;
   };
   using Leaves = std::map<uint64_t, Leaf>;
   using ReadLeaf = SoundCopy (Audit::*)(uint64_t number, Leaf&) const;
@@ -49,19 +49,19 @@ class Audit {
         ". The other copy is sound, so nothing is lost; check the disk, and compact the database to mend it");
   }
 
-  void read_sheets() {
-    sheets_.clear();
+  void read_metadata_blocks() {
+    metadata_blocks_.clear();
     leaves_.clear();
     bad_copies_.clear();
     const std::optional<Root> root = read_root(source_.file, source_.grid, ref_);
     if (!root || !root->fits_in(source_.file, source_.grid)) fail_root_damaged(source_.file.path());
     root_ = *root;
-    sheets_.push_back(ref_.copies);
+    metadata_blocks_.push_back(ref_.copies);
     check_copies("the root", ref_.copies, [&](Copies copies) {
       return read_root(source_.file, source_.grid, {ref_.serial, copies, ref_.checksum}).has_value();
     });
     read_tree("the map", root_.map, &Audit::read_lines, map_leaves_);
-    read_tree("a tray", root_.trays, &Audit::read_sheaves, tray_leaves_);
+    read_tree("a tray", root_.delta_buffers, &Audit::read_delta_runs, delta_buffer_leaves_);
     read_tree("the bitmap of free blocks", root_.bitmap, &Audit::read_bits, bitmap_leaves_);
   }
 
@@ -80,9 +80,9 @@ class Audit {
     return bad_copies_.size() == before;
   }
 
-  void ask_for_leaves(std::span<const SheetRef> refs, uint64_t number, const Leaves& known) const {
+  void ask_for_leaves(std::span<const MetadataRef> refs, uint64_t number, const Leaves& known) const {
     ExtentSet blocks;
-    for (const SheetRef& ref : refs) {
+    for (const MetadataRef& ref : refs) {
       const auto leaf = known.find(number++);
       if (!ref.is_stored() || (leaf != known.end() && leaf->second.ref.digest == ref.digest)) continue;
       for (const uint32_t block : {ref.copies.first, ref.copies.second}) blocks.add({block, 1});
@@ -93,20 +93,20 @@ class Audit {
   }
 
   void read_tree(const char* name, const TreeTop& top, ReadLeaf read_leaf, Leaves& known) {
-    SheetTree(source_, top).walk([&](SheetTree::Position position, const SheetRef& ref) {
+    MetadataTree(source_, top).walk([&](MetadataTree::Position position, const MetadataRef& ref) {
       if (!ref.is_stored()) fail_damaged("damage took both copies of part of ", name);
-      sheets_.push_back(ref.copies);
+      metadata_blocks_.push_back(ref.copies);
       if (position.level > 0) {
-        std::vector<SheetRef> refs;
+        std::vector<MetadataRef> refs;
         check_copies(name, ref.copies, [&](Copies copies) {
-          return read_index_sheet(source_.file, source_.grid, {copies, ref.digest}, refs) != SoundCopy::none;
+          return read_index_block(source_.file, source_.grid, {copies, ref.digest}, refs) != SoundCopy::none;
         });
         if (position.level == 1) ask_for_leaves(refs, position.number * refs.size(), known);
-        return SheetTree::Next::descend;
+        return MetadataTree::Next::descend;
       }
       Leaf& leaf = known[position.number];
       leaves_.push_back(&leaf);
-      if (leaf.ref.copies == ref.copies && leaf.ref.digest == ref.digest) return SheetTree::Next::skip;
+      if (leaf.ref.copies == ref.copies && leaf.ref.digest == ref.digest) return MetadataTree::Next::skip;
       leaf.ref = {};
       bool both_sound = check_copies(name, ref.copies, [&](Copies copies) {
         Leaf read{{copies, ref.digest}, {}, {}, {}};
@@ -115,30 +115,30 @@ class Audit {
         leaf.ref = {};
         return true;
       });
-      for (const Sheaf& sheaf : leaf.sheaves) both_sound &= check_sheaf(sheaf);
+      for (const DeltaRun& delta_run : leaf.delta_runs) both_sound &= check_delta_run(delta_run);
       if (both_sound) leaf.ref = ref;
-      return SheetTree::Next::skip;
+      return MetadataTree::Next::skip;
     });
   }
 
-  bool check_sheaf(const Sheaf& sheaf) {
-    for (const Extent blocks : sheaf.extents(source_.grid)) {
+  bool check_delta_run(const DeltaRun& delta_run) {
+    for (const Extent blocks : delta_run.extents(source_.grid)) {
       if (!root_.has_inside(blocks)) fail_damaged("part of a tray lies past the end");
     }
-    return check_copies("a tray", sheaf.copies, [&](Copies copies) {
-      SheafRef tried = sheaf;
+    return check_copies("a tray", delta_run.copies, [&](Copies copies) {
+      DeltaRunRef tried = delta_run;
       tried.copies = copies;
       bool is_whole = true;
-      read_sheaf(
+      read_delta_run(
           source_.file, source_.grid, tried, [](auto&&...) {}, [&](uint32_t /*slot*/) { is_whole = false; });
       return is_whole;
     });
   }
 
-  SoundCopy read_sheaves(uint64_t /*number*/, Leaf& leaf) const {
-    const SoundCopy sound = read_tray_leaf(source_.file, source_.grid, leaf.ref, leaf.sheaves);
-    for (const Sheaf& sheaf : leaf.sheaves)
-      std::ranges::copy(sheaf.extents(source_.grid), std::back_inserter(leaf.owned));
+  SoundCopy read_delta_runs(uint64_t /*number*/, Leaf& leaf) const {
+    const SoundCopy sound = read_delta_buffer_leaf(source_.file, source_.grid, leaf.ref, leaf.delta_runs);
+    for (const DeltaRun& delta_run : leaf.delta_runs)
+      std::ranges::copy(delta_run.extents(source_.grid), std::back_inserter(leaf.owned));
     return sound;
   }
 
@@ -175,7 +175,7 @@ class Audit {
     };
     own({0, 1});
     std::ranges::for_each(root_.loose, own);
-    for (const Copies copies : sheets_) {
+    for (const Copies copies : metadata_blocks_) {
       if (share_a_sector(source_.grid, copies.first, copies.second))
         fail_damaged("block ", copies.first, " shares a sector with its copy");
       own({copies.first, 1});
@@ -193,15 +193,15 @@ class Audit {
       fail_damaged(root_.end - owned.block_count(), " blocks have no owner");
   }
 
-  SheetSource source_;
+  MetadataSource source_;
   const std::function<RootRef()>& newest_root_;
   Leaves map_leaves_;  // of any root so far
   Leaves bitmap_leaves_;
-  Leaves tray_leaves_;
+  Leaves delta_buffer_leaves_;
 
   RootRef ref_;
   Root root_;
-  std::vector<Copies> sheets_;
+  std::vector<Copies> metadata_blocks_;
   std::vector<const Leaf*> leaves_;
   std::vector<std::string> bad_copies_;
 };

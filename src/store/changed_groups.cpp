@@ -12,7 +12,7 @@ constexpr size_t leaves_per_batch = 64;  // whose reads are asked for at once
 
 class ChangeSearch {
  public:
-  ChangeSearch(const SheetSource& source, const std::function<RootRef()>& newest_root, LogPosition since,
+  ChangeSearch(const MetadataSource& source, const std::function<RootRef()>& newest_root, LogPosition since,
                const VisitGroup& visit)
       : source_(source), grid_(source.grid), newest_root_(newest_root), since_(since), visit_(visit) {}
 
@@ -24,7 +24,7 @@ class ChangeSearch {
  private:
   struct Leaf {
     uint64_t number;
-    SheetRef ref;
+    MetadataRef ref;
   };
 
   bool is_outdated() const { return newest_root_().serial != ref_.serial; }
@@ -36,58 +36,59 @@ class ChangeSearch {
     if (!root && !is_outdated()) fail_root_damaged(source_.file.path());
     if (!root) return false;
     const uint64_t leaves = map_leaves(grid_, grid_.group_of(root->page_limit - 1) + 1);
-    if (!search_trays(*root)) return false;
+    if (!search_delta_buffers(*root)) return false;
     std::vector<Leaf> batch;
     bool holds = true;
-    SheetTree(source_, root->map).walk([&](SheetTree::Position position, const SheetRef& ref) {
+    MetadataTree(source_, root->map).walk([&](MetadataTree::Position position, const MetadataRef& ref) {
       const uint32_t shift = index_bits(grid_) * position.level;
       const uint64_t end = std::min((position.number + 1) << shift, leaves);
       if (end <= next_leaf_ || (ref.is_stored() && LogPosition{ref.most} < since_))
-        return SheetTree::Next::skip;
-      if (position.level > 0 && ref.is_stored()) return SheetTree::Next::descend;
+        return MetadataTree::Next::skip;
+      if (position.level > 0 && ref.is_stored()) return MetadataTree::Next::descend;
       for (uint64_t leaf = std::max(position.number << shift, next_leaf_); leaf < end && holds; ++leaf) {
         batch.push_back({leaf, ref});
         if (batch.size() == leaves_per_batch) holds = search_leaves(std::exchange(batch, {}));
       }
-      return holds ? SheetTree::Next::skip : SheetTree::Next::stop;
+      return holds ? MetadataTree::Next::skip : MetadataTree::Next::stop;
     });
     return holds && search_leaves(batch);
   }
 
-  // Versions move between a group's tray and its line, so both are searched in the same root.
-  bool search_trays(const Root& root) {
-    SheetTree tree(source_, root.trays);
+  // Versions move between a group's delta buffer and its line, so both are searched in the same root.
+  bool search_delta_buffers(const Root& root) {
+    MetadataTree tree(source_, root.delta_buffers);
     const uint32_t groups = grid_.group_of(root.page_limit - 1) + 1;
-    for (uint32_t number = tray_of(grid_, next_leaf_ * lines_per_leaf(grid_));
-         number <= tray_of(grid_, groups - 1); ++number) {
-      const uint64_t leaf = uint64_t{number} * leaves_per_tray;
+    for (uint32_t number = delta_buffer_of(grid_, next_leaf_ * lines_per_leaf(grid_));
+         number <= delta_buffer_of(grid_, groups - 1); ++number) {
+      const uint64_t leaf = uint64_t{number} * leaves_per_delta_buffer;
       const std::array refs{tree.ref_at({0, leaf}), tree.ref_at({0, leaf + 1})};
-      const auto is_old = [&](const SheetRef& ref) {
+      const auto is_old = [&](const MetadataRef& ref) {
         return ref.is_empty() || (ref.is_stored() && LogPosition{ref.most} < since_);
       };
       if (std::ranges::all_of(refs, is_old)) continue;
-      const uint32_t first = number * groups_per_tray(grid_);
-      for (const Sheaf& sheaf : read_tray(source_.file, grid_, refs).tray) {
-        if (sheaf.newest >= since_ &&
-            !search_sheaf(sheaf, first, std::min(groups, first + groups_per_tray(grid_))))
+      const uint32_t first = number * groups_per_delta_buffer(grid_);
+      for (const DeltaRun& delta_run : read_delta_buffer(source_.file, grid_, refs).delta_buffer) {
+        if (delta_run.newest >= since_ &&
+            !search_delta_run(delta_run, first, std::min(groups, first + groups_per_delta_buffer(grid_))))
           return false;
       }
     }
     return true;
   }
 
-  bool search_sheaf(const Sheaf& sheaf, uint32_t first_group, uint32_t end_group) {
+  bool search_delta_run(const DeltaRun& delta_run, uint32_t first_group, uint32_t end_group) {
     std::map<uint32_t, uint64_t> changed;
     std::set<uint32_t> damaged_slots;
     const auto note = [&](PageId page, const VersionHeader& header, ByteSpan /*delta*/) {
       if (header.stamp >= since_) changed[grid_.group_of(page)] |= page_bit(grid_.index_of(page));
     };
-    if (!sheaf.is_unknown())
-      read_sheaf(source_.file, grid_, sheaf, note, [&](uint32_t slot) { damaged_slots.insert(slot); });
-    if ((sheaf.is_unknown() || !damaged_slots.empty()) && is_outdated()) return false;
+    if (!delta_run.is_unknown())
+      read_delta_run(source_.file, grid_, delta_run, note,
+                     [&](uint32_t slot) { damaged_slots.insert(slot); });
+    if ((delta_run.is_unknown() || !damaged_slots.empty()) && is_outdated()) return false;
     for (uint32_t group = first_group; group < end_group; ++group) {
-      if (!sheaf.has(group)) continue;
-      if (sheaf.is_unknown() || damaged_slots.contains(sheaf.slot_of(group))) {
+      if (!delta_run.has(group)) continue;
+      if (delta_run.is_unknown() || damaged_slots.contains(delta_run.slot_of(group))) {
         visit_(group, UINT64_MAX >> (group_pages_max - grid_.group_pages));
       } else if (changed.contains(group)) {
         visit_(group, changed[group]);
@@ -161,7 +162,7 @@ class ChangeSearch {
     return pages;
   }
 
-  const SheetSource& source_;
+  const MetadataSource& source_;
   const Grid& grid_;
   const std::function<RootRef()>& newest_root_;
   LogPosition since_;
@@ -173,7 +174,7 @@ class ChangeSearch {
 
 }  // namespace
 
-void for_each_changed_group(const SheetSource& source, const std::function<RootRef()>& newest_root,
+void for_each_changed_group(const MetadataSource& source, const std::function<RootRef()>& newest_root,
                             LogPosition since, const VisitGroup& visit) {
   ChangeSearch(source, newest_root, since, visit).run();
 }

@@ -13,7 +13,7 @@ namespace wharf {
 //
 // Checkpoints may go on meanwhile. The result holds for the root that was the newest when it began.
 using VisitGroup = std::function<void(uint32_t group, uint64_t pages)>;
-void for_each_changed_group(const SheetSource& source, const std::function<RootRef()>& newest_root,
+void for_each_changed_group(const MetadataSource& source, const std::function<RootRef()>& newest_root,
                             LogPosition since, const VisitGroup& visit);
 
 }  // namespace wharf

@@ -7,8 +7,8 @@ namespace wharf {
 namespace {
 
 // Fewer in a row would cost many writes, and more would leave short holes unused.
-constexpr uint32_t sheets_in_a_row_min = 8;
-constexpr uint32_t sheets_in_a_row_max = 16;
+constexpr uint32_t metadata_blocks_in_a_row_min = 8;
+constexpr uint32_t metadata_blocks_in_a_row_max = 16;
 
 // The first bit from `from` on that is `value`, or else the number of bits.
 uint32_t find_bit(ByteSpan bytes, uint32_t from, bool value) {
@@ -21,12 +21,12 @@ uint32_t find_bit(ByteSpan bytes, uint32_t from, bool value) {
 
 }  // namespace
 
-SoundCopy read_bitmap_leaf(const platform::File& file, const Grid& grid, const SheetRef& ref, uint64_t leaf,
-                           std::vector<Extent>& into) {
+SoundCopy read_bitmap_leaf(const platform::File& file, const Grid& grid, const MetadataRef& ref,
+                           uint64_t leaf, std::vector<Extent>& into) {
   if (!ref.is_stored()) return ref.is_empty() ? SoundCopy::first : SoundCopy::none;
   std::vector<char> bytes(grid.page_bytes);
   const SoundCopy sound =
-      read_sheet(file, grid, ref.copies, 0, bytes, [&] { return digest_of(bytes) == ref.digest; });
+      read_metadata_block(file, grid, ref.copies, 0, bytes, [&] { return digest_of(bytes) == ref.digest; });
   if (sound == SoundCopy::none) return sound;
   for (uint32_t first = find_bit(bytes, 0, true); first < blocks_per_leaf(grid);) {
     const uint32_t end = find_bit(bytes, first, false);
@@ -36,7 +36,7 @@ SoundCopy read_bitmap_leaf(const platform::File& file, const Grid& grid, const S
   return sound;
 }
 
-FreeSpace::FreeSpace(const SheetSource& source, Root& root)
+FreeSpace::FreeSpace(const MetadataSource& source, Root& root)
     : source_(source),
       grid_(source.grid),
       root_(root),
@@ -67,7 +67,7 @@ Extent FreeSpace::blocks_of_leaf(uint64_t leaf) const {
 
 void FreeSpace::open(uint64_t leaf) {
   if (unreadable_.contains(leaf) || !opened_.insert(leaf).second) return;
-  const SheetRef ref = tree_.ref_at({0, leaf});
+  const MetadataRef ref = tree_.ref_at({0, leaf});
   if (ref.is_empty()) return;
   reached("free_space.opens_a_leaf");
   std::vector<Extent> extents;
@@ -91,12 +91,12 @@ void FreeSpace::open(uint64_t leaf) {
 // Opens the lowest leaf that has so long an extent, if that leaf starts below the block.
 bool FreeSpace::open_first_with(uint32_t count, uint64_t below_block) {
   std::optional<uint64_t> found;
-  tree_.walk([&](SheetTree::Position position, const SheetRef& ref) {
-    if (ref.most < count) return SheetTree::Next::skip;
+  tree_.walk([&](MetadataTree::Position position, const MetadataRef& ref) {
+    if (ref.most < count) return MetadataTree::Next::skip;
     if (position.level > 0 || opened_.contains(position.number) || unreadable_.contains(position.number))
-      return SheetTree::Next::descend;
+      return MetadataTree::Next::descend;
     found = position.number;
-    return SheetTree::Next::stop;
+    return MetadataTree::Next::stop;
   });
   if (!found || *found * blocks_per_leaf(grid_) >= below_block) return false;
   open(*found);
@@ -133,11 +133,12 @@ Extent FreeSpace::take(uint32_t count) {
   return blocks;
 }
 
-// It may give fewer than are wanted. Rather than split a long hole or lengthen the file, a piece's last few
+// It may give fewer than are wanted. Rather than split a long hole or lengthen the file, a checkpoint step's last few
 // blocks go into the smallest holes, which nothing else would fill.
-Extent FreeSpace::claim_for_sheets(size_t wanted) {
-  const auto count = static_cast<uint32_t>(std::min<size_t>(wanted, sheets_in_a_row_max));
-  std::optional<Extent> hole = find(packing_ == Packing::usual ? std::min(count, sheets_in_a_row_min) : 1);
+Extent FreeSpace::claim_for_metadata_blocks(size_t wanted) {
+  const auto count = static_cast<uint32_t>(std::min<size_t>(wanted, metadata_blocks_in_a_row_max));
+  std::optional<Extent> hole =
+      find(packing_ == Packing::usual ? std::min(count, metadata_blocks_in_a_row_min) : 1);
   if (wanted == count && hole && hole->count >= group_pages_max) hole = find(1);
   while (packing_ == Packing::tight && hole && hole->count >= grid_.group_pages &&
          open_first_with(1, root_.end))
@@ -149,7 +150,7 @@ Extent FreeSpace::claim_for_sheets(size_t wanted) {
 uint32_t FreeSpace::take_block(size_t wanted, std::optional<uint32_t> apart_from) {
   for (size_t index = 0;; ++index) {
     if (index == claimed_.size()) {
-      const Extent blocks = claim_for_sheets(wanted);
+      const Extent blocks = claim_for_metadata_blocks(wanted);
       for (uint32_t block = blocks.first; block < blocks.end(); ++block) claimed_.push_back(block);
     }
     const uint32_t block = claimed_[index];
@@ -160,8 +161,8 @@ uint32_t FreeSpace::take_block(size_t wanted, std::optional<uint32_t> apart_from
   }
 }
 
-// All first copies come first, so that the two copies of a sheet lie apart when many are written.
-void FreeSpace::take_for_sheets(size_t count, std::vector<Copies>& into) {
+// All first copies come first, so that the two copies of a metadata block lie apart when many are written.
+void FreeSpace::take_for_metadata_blocks(size_t count, std::vector<Copies>& into) {
   for (size_t left = count; left > 0; --left) into.push_back({take_block(count + left, std::nullopt), 0});
   for (size_t left = count; left > 0; --left) {
     Copies& copies = into[into.size() - left];
@@ -171,10 +172,10 @@ void FreeSpace::take_for_sheets(size_t count, std::vector<Copies>& into) {
 
 std::vector<Extent> FreeSpace::last_extents() const {
   std::vector<Extent> extents = root_.loose;
-  SheetTree(source_, root_.bitmap).walk([&](SheetTree::Position position, const SheetRef& ref) {
+  MetadataTree(source_, root_.bitmap).walk([&](MetadataTree::Position position, const MetadataRef& ref) {
     if (position.level == 0) read_bitmap_leaf(source_.file, grid_, ref, position.number, extents);
     source_.show_progress();
-    return SheetTree::Next::descend;
+    return MetadataTree::Next::descend;
   });
   return ExtentSet(extents).extents();
 }
@@ -236,14 +237,14 @@ void FreeSpace::plan() {
   }
 }
 
-void FreeSpace::write(const SheetTree::Place& place) {
+void FreeSpace::write(const MetadataTree::Place& place) {
   root_.loose = loose_extents();
   root_.end = next_end();
   const auto encode = [&](uint64_t leaf, MutableBytes bytes) {
     const Extent range = blocks_of_leaf(leaf);
     std::vector<Extent> extents;
     free_.append_between(range.first, std::min<uint64_t>(range.end(), root_.end), extents);
-    SheetRef ref;
+    MetadataRef ref;
     for (const Extent extent : extents) {
       for (uint64_t bit = extent.first - range.first; bit < extent.end() - range.first; ++bit)
         bytes[bit / 8] = static_cast<char>(bytes[bit / 8] | 1 << bit % 8);

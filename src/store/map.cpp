@@ -14,13 +14,13 @@ uint64_t seal_of(const Line& line, uint64_t leaf_digest, uint64_t group) {
 
 }  // namespace
 
-SoundCopy read_map_leaf(const platform::File& file, const Grid& grid, const SheetRef& ref, uint64_t leaf,
+SoundCopy read_map_leaf(const platform::File& file, const Grid& grid, const MetadataRef& ref, uint64_t leaf,
                         std::vector<Line>& into) {
   into.assign(lines_per_leaf(grid), {.lost = ref.is_empty() ? 0U : 1U});
   if (!ref.is_stored()) return ref.is_empty() ? SoundCopy::first : SoundCopy::none;
   std::vector<char> bytes(grid.page_bytes);
   std::vector<bool> found(into.size());
-  return read_sheet(file, grid, ref.copies, 0, bytes, [&] {
+  return read_metadata_block(file, grid, ref.copies, 0, bytes, [&] {
     for (size_t index = 0; index < into.size(); ++index) {
       const auto line = load<Line>(&bytes[index * sizeof(Line)]);
       if (line.seal != seal_of(line, ref.digest, leaf * into.size() + index)) continue;
@@ -86,7 +86,7 @@ std::vector<Line> Map::lines_of_zone(uint32_t zone) {
   const uint32_t first = grid.first_group(zone);
   for (uint64_t leaf = first / per_leaf_ + 1; leaf < map_leaves(grid, first + grid.zone_groups); ++leaf) {
     const auto ask = [&] {
-      if (const SheetRef ref = tree_.ref_at({0, leaf}); ref.is_stored())
+      if (const MetadataRef ref = tree_.ref_at({0, leaf}); ref.is_stored())
         source_.file.start_read(grid.offset_of_block(ref.copies.first), grid.page_bytes);
     };
     unrecorded("the read below meets it again", ask, Errc::io);
@@ -130,33 +130,33 @@ void Map::set_credits(uint32_t zone, const Credits& credits) {
 
 uint64_t Map::kept_bytes(LogPosition oldest_snapshot) {
   uint64_t bytes = 0;
-  tree_.walk([&](SheetTree::Position position, const SheetRef& ref) {
-    if (ref.total == 0 || LogPosition{ref.most} < oldest_snapshot) return SheetTree::Next::skip;
+  tree_.walk([&](MetadataTree::Position position, const MetadataRef& ref) {
+    if (ref.total == 0 || LogPosition{ref.most} < oldest_snapshot) return MetadataTree::Next::skip;
     bytes += position.level == 0 ? ref.total : 0;
-    return SheetTree::Next::descend;
+    return MetadataTree::Next::descend;
   });
   return bytes;
 }
 
 std::optional<uint32_t> Map::next_keeping(uint32_t group) {
   std::optional<uint32_t> found;
-  tree_.walk([&](SheetTree::Position position, const SheetRef& ref) {
+  tree_.walk([&](MetadataTree::Position position, const MetadataRef& ref) {
     const uint64_t end = ((position.number + 1) << index_bits(source_.grid) * position.level) * per_leaf_;
-    if (ref.total == 0 || end <= group) return SheetTree::Next::skip;
-    if (position.level > 0) return SheetTree::Next::descend;
+    if (ref.total == 0 || end <= group) return MetadataTree::Next::skip;
+    if (position.level > 0) return MetadataTree::Next::descend;
     for (uint64_t next = std::max<uint64_t>(group, end - per_leaf_); next < end && !found; ++next) {
       if (line(next).kept_bytes() != 0) found = next;
     }
-    return found ? SheetTree::Next::stop : SheetTree::Next::skip;
+    return found ? MetadataTree::Next::stop : MetadataTree::Next::skip;
   });
   return found;
 }
 
-TreeTop Map::write(const SheetTree::Place& place) {
+TreeTop Map::write(const MetadataTree::Place& place) {
   const auto encode = [&](uint64_t leaf, MutableBytes bytes) {
     const std::vector<Line>& lines = changed_.at(leaf);
     std::memcpy(bytes.data(), lines.data(), lines.size() * sizeof(Line));
-    SheetRef ref{.digest = digest_of(bytes)};
+    MetadataRef ref{.digest = digest_of(bytes)};
     for (size_t index = 0; index < lines.size(); ++index) {
       store(&bytes[index * sizeof(Line)], seal_of(lines[index], ref.digest, leaf * per_leaf_ + index));
       ref.most = std::max(ref.most, static_cast<uint64_t>(lines[index].newest()));
@@ -182,8 +182,8 @@ LinePlace MapReader::locate(const TreeTop& map, uint32_t group) {
 bool MapReader::read(const LinePlace& place, Line& line) const {
   line = {};
   if (!place.leaf.is_stored()) return place.leaf.is_empty();
-  return read_sheet(file_, grid_, place.leaf.copies, place.offset, mutable_bytes_of(line),
-                    [&] { return place.has_sealed(line); }) != SoundCopy::none;
+  return read_metadata_block(file_, grid_, place.leaf.copies, place.offset, mutable_bytes_of(line),
+                             [&] { return place.has_sealed(line); }) != SoundCopy::none;
 }
 
 }  // namespace wharf

@@ -1,4 +1,4 @@
-// The map has a line for each group. It is a tree of sheets, whose leaves hold as many lines as fit, in the
+// The map has a line for each group. It is a tree of metadata blocks, whose leaves hold as many lines as fit, in the
 // order of their groups. Each line is sealed with its leaf's digest, so a reader fetches and checks one alone.
 //
 // In a leaf's reference, `most` is the highest stamp in its lines, and `total` the sum of their kept bytes.
@@ -9,7 +9,7 @@
 #include "base/buffer.h"
 #include "base/fail.h"
 #include "store/line.h"
-#include "store/sheet_tree.h"
+#include "store/metadata_tree.h"
 
 namespace wharf {
 
@@ -23,7 +23,7 @@ inline uint64_t map_leaves(const Grid& grid, uint64_t groups) {
 
 // Takes each line from whichever copy has it sound. One that neither has comes back marked as lost, as does
 // one that claims more pages than a group has.
-SoundCopy read_map_leaf(const platform::File& file, const Grid& grid, const SheetRef& ref, uint64_t leaf,
+SoundCopy read_map_leaf(const platform::File& file, const Grid& grid, const MetadataRef& ref, uint64_t leaf,
                         std::vector<Line>& into);
 
 // One root's map, and the changes that the next root makes to it.
@@ -34,7 +34,7 @@ class Map {
  public:
   using Credits = std::array<uint32_t, level_count>;  // see checkpoint/merge_policy.h
 
-  Map(const SheetSource& source, const TreeTop& top) : source_(source), tree_(source, top) {}
+  Map(const MetadataSource& source, const TreeTop& top) : source_(source), tree_(source, top) {}
 
   Line line(uint32_t group) { return leaf_at(group / per_leaf_)[group % per_leaf_]; }
   std::vector<Line> lines_of_zone(uint32_t zone);
@@ -52,19 +52,19 @@ class Map {
   // The first group from `group` on whose line has kept bytes.
   std::optional<uint32_t> next_keeping(uint32_t group);
 
-  SheetTree& tree() { return tree_; }
-  const SheetTree& tree() const { return tree_; }
+  MetadataTree& tree() { return tree_; }
+  const MetadataTree& tree() const { return tree_; }
   void move_leaf(uint64_t leaf);  // has it written again as it is
-  TreeTop write(const SheetTree::Place& place);
+  TreeTop write(const MetadataTree::Place& place);
 
  private:
   std::vector<Line>& leaf_at(uint64_t leaf);
   void store_line(uint32_t group, const Line& line);
   void note_changed(uint64_t leaf);
 
-  const SheetSource& source_;
+  const MetadataSource& source_;
   uint32_t per_leaf_ = lines_per_leaf(source_.grid);
-  SheetTree tree_;
+  MetadataTree tree_;
   std::map<uint64_t, std::vector<Line>> unchanged_;  // some leaves that were lately read
   std::map<uint64_t, std::vector<Line>> changed_;
   std::map<uint64_t, Error> unreadable_;
@@ -72,7 +72,7 @@ class Map {
 
 // Where one line is.
 struct LinePlace {
-  SheetRef leaf;  // if that is empty, so is the line
+  MetadataRef leaf;  // if that is empty, so is the line
   uint32_t group = 0;
   uint32_t offset = 0;  // in either copy
 

@@ -8,14 +8,14 @@ namespace {
 
 constexpr uint64_t leaf_number_bits_max = 40;
 
-// A checksum shows only that these are the bytes that were written. A piece must not write or allocate at the
+// A checksum shows only that these are the bytes that were written. A checkpoint step must not write or allocate at the
 // word of a root that makes no sense.
 bool makes_sense(const Root& root, const Grid& grid) {
-  if (std::max({root.map.height, root.bitmap.height, root.trays.height}) >
+  if (std::max({root.map.height, root.bitmap.height, root.delta_buffers.height}) >
       leaf_number_bits_max / index_bits(grid))
     return false;
   const uint64_t groups = uint64_t{lines_per_leaf(grid)} << index_bits(grid) * root.map.height;
-  return root.horizon <= root.target && root.level < level_count && root.end > 0 && root.spare == 0 &&
+  return root.horizon <= root.target && root.level < level_count && root.end > 0 && root.reserved == 0 &&
          root.page_limit > first_user_page && root.page_limit <= groups * grid.group_pages &&
          std::ranges::all_of(root.loose, [&](Extent blocks) { return root.has_inside(blocks); });
 }
@@ -32,34 +32,34 @@ std::vector<char> encode_root(const Root& root, const Grid& grid) {
   INVARIANT(root.loose.size() <= loose_extents_max(grid));
   RootHeader header = root;
   header.loose_count = root.loose.size();
-  std::vector<char> sheet(grid.page_bytes);
-  store(sheet.data(), header);
-  store(&sheet[sheet.size() - sizeof root.trays], root.trays);
+  std::vector<char> metadata_block(grid.page_bytes);
+  store(metadata_block.data(), header);
+  store(&metadata_block[metadata_block.size() - sizeof root.delta_buffers], root.delta_buffers);
   for (size_t index = 0; index < root.loose.size(); ++index)
-    store(&sheet[sizeof header + index * sizeof(Extent)], root.loose[index]);
-  return sheet;
+    store(&metadata_block[sizeof header + index * sizeof(Extent)], root.loose[index]);
+  return metadata_block;
 }
 
 std::optional<Root> read_root(const platform::File& file, const Grid& grid, const RootRef& ref) {
-  std::vector<char> sheet(grid.page_bytes);
-  if (read_sheet(file, grid, ref.copies, 0, sheet, [&] { return checksum(sheet) == ref.checksum; }) ==
-      SoundCopy::none)
+  std::vector<char> metadata_block(grid.page_bytes);
+  if (read_metadata_block(file, grid, ref.copies, 0, metadata_block,
+                          [&] { return checksum(metadata_block) == ref.checksum; }) == SoundCopy::none)
     return std::nullopt;
-  Root root{load<RootHeader>(sheet.data()), {}};
+  Root root{load<RootHeader>(metadata_block.data()), {}};
   if (const uint64_t unknown = root.features & ~known_features) {
     fail(Errc::incompatible, file.path(), "uses feature ", std::countr_zero(unknown),
          " of the file format, which this release of Wharf does not have; open it with a newer one");
   }
-  ByteSpan rest = ByteSpan(sheet).subspan(sizeof(RootHeader));
-  if ((root.features & trays_feature) != 0) {
-    root.trays = load<TreeTop>(rest.last(sizeof root.trays).data());
-    rest = rest.first(rest.size() - sizeof root.trays);
+  ByteSpan rest = ByteSpan(metadata_block).subspan(sizeof(RootHeader));
+  if ((root.features & delta_buffers_feature) != 0) {
+    root.delta_buffers = load<TreeTop>(rest.last(sizeof root.delta_buffers).data());
+    rest = rest.first(rest.size() - sizeof root.delta_buffers);
   }
   if (root.loose_count > rest.size() / sizeof(Extent)) return std::nullopt;
   for (size_t index = 0; index < root.loose_count; ++index)
     root.loose.push_back(load<Extent>(&rest[index * sizeof(Extent)]));
-  const ByteSpan spare = rest.subspan(root.loose.size() * sizeof(Extent));
-  if (root.serial != ref.serial || !all_zeros(spare) || !makes_sense(root, grid)) return std::nullopt;
+  const ByteSpan reserved = rest.subspan(root.loose.size() * sizeof(Extent));
+  if (root.serial != ref.serial || !all_zeros(reserved) || !makes_sense(root, grid)) return std::nullopt;
   return root;
 }
 

@@ -1,15 +1,15 @@
-// A root says where everything in the main file is, and how much of the log that holds. It is one sheet: the
-// header below, the loose extents (store/free_space.h), zeros, and the top of the trays.
+// A root says where everything in the main file is, and how much of the log that holds. It is one metadata block: the
+// header below, the loose extents (store/free_space.h), zeros, and the top of the delta buffers.
 //
-// Every block below `end` is in exactly one of: block 0, a sheet, an image, a zone's bundles, a sheaf, and the free
+// Every block below `end` is in exactly one of: block 0, a metadata block, an image, a zone's bundles, a delta run, and the free
 // blocks. docs/internals/main-file.md explains the whole.
 #pragma once
 
 #include <optional>
 
 #include "log/root_ref.h"
+#include "store/delta_buffers.h"
 #include "store/map.h"
-#include "store/trays.h"
 
 namespace wharf {
 
@@ -19,10 +19,11 @@ inline Grid grid_of(const Region& region) {
 
 // A later change to the format takes a bit of RootHeader::features. No root without that bit may lead to
 // a block that needs it, so an older release never meets such a block.
-inline constexpr uint64_t feed_feature = 1;   // the pages may hold a feed, which every writer must keep up
-inline constexpr uint64_t trays_feature = 2;  // the root ends with the top of the trays, and some are in use
+inline constexpr uint64_t feed_feature = 1;  // the pages may hold a feed, which every writer must keep up
+inline constexpr uint64_t delta_buffers_feature =
+    2;  // the root ends with the top of the delta buffers, and some are in use
 inline constexpr uint64_t mirror_serials_feature = 4;  // a mirror counts only if it bears this root's serial
-inline constexpr uint64_t known_features = feed_feature | trays_feature | mirror_serials_feature;
+inline constexpr uint64_t known_features = feed_feature | delta_buffers_feature | mirror_serials_feature;
 
 struct RootHeader {
   static constexpr uint64_t magic_number = 0x6F6F'5266'7261'6857;  // "WharfRoo"
@@ -46,13 +47,13 @@ struct RootHeader {
   TreeTop map;
   TreeTop bitmap;
   uint32_t loose_count = 0;  // filled in as it is encoded
-  uint32_t spare = 0;
+  uint32_t reserved = 0;
 };
 static_assert(sizeof(RootHeader) == 168);
 
 struct Root : RootHeader {
   std::vector<Extent> loose;
-  TreeTop trays{};
+  TreeTop delta_buffers{};
 
   // The main file has the group's changes before this, and the log has the rest.
   LogPosition floor_of(uint32_t group) const { return group < cursor ? target : horizon; }

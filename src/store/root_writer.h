@@ -1,4 +1,4 @@
-// Makes the next root of a file out of the last: takes free blocks for new parts, and then writes the sheets
+// Makes the next root of a file out of the last: takes free blocks for new parts, and then writes the metadata blocks
 // that have changed. It writes no block that the last root reaches, and does not sync.
 #pragma once
 
@@ -7,9 +7,9 @@
 
 namespace wharf {
 
-// The most blocks that a tight writer takes for sheets, if it changes so many lines. They need not be adjacent,
-// and it frees as many, but for sheets that are new.
-uint64_t sheet_blocks_max(const Grid& grid, uint64_t groups, uint64_t file_blocks, uint32_t lines);
+// The most blocks that a tight writer takes for metadata blocks, if it changes so many lines. They need not be adjacent,
+// and it frees as many, but for metadata blocks that are new.
+uint64_t metadata_blocks_max(const Grid& grid, uint64_t groups, uint64_t file_blocks, uint32_t lines);
 
 // After any exception, drop it.
 class RootWriter {
@@ -23,25 +23,25 @@ class RootWriter {
   // The next root, which starts as a copy of the last. Its end and what it has of blocks are ours to keep.
   Root& root() { return root_; }
   Map& map() { return map_; }
-  Trays& trays() { return trays_; }
+  DeltaBuffers& delta_buffers() { return delta_buffers_; }
   const Grid& grid() const { return source_.grid; }
   const platform::File& file() const { return source_.file; }
 
-  // From here on it writes no more sheets than it must, and spares the holes that would hold an image.
+  // From here on it writes no more metadata blocks than it must, and spares the holes that would hold an image.
   void turn_tight();
   // From here on it takes the lowest blocks that fit, and the end is lowered past all that are free.
   void pack_low() { free_.set_packing(FreeSpace::Packing::low); }
 
   // Pads the bytes to whole blocks, and writes them to free ones.
   Place write(Buffer& bytes);
-  uint64_t sheet_bytes_due() const;  // of the map and the trays
-  uint64_t bytes_written() const { return bytes_written_ + sheet_bytes_due(); }
+  uint64_t metadata_bytes_due() const;  // of the map and the delta buffers
+  uint64_t bytes_written() const { return bytes_written_ + metadata_bytes_due(); }
   // For blocks that the last root reaches and the next does not. They are free for the writer after this one.
   void release(Extent blocks) { free_.release(blocks); }
 
-  // Has some of the sheets that lie from that block on written again. False if there are none.
-  bool move_sheets(uint32_t from_block);
-  void mend_sheets();  // reads them all, and has each that has a bad copy written again
+  // Has some of the metadata blocks that lie from that block on written again. False if there are none.
+  bool move_metadata_blocks(uint32_t from_block);
+  void mend_metadata_blocks();  // reads them all, and has each that has a bad copy written again
   std::vector<Extent> free_extents() const { return free_.last_extents(); }  // of the last root, in order
 
   // Call it once, last.
@@ -61,17 +61,17 @@ class RootWriter {
 
  private:
   virtual void make_room(uint32_t /*end*/) {}                  // before blocks that were taken are written
-  virtual void inspect(std::span<const Copies> /*places*/) {}  // the same, for those of the sheets
+  virtual void inspect(std::span<const Copies> /*places*/) {}  // the same, for those of the metadata blocks
   virtual void before_part(uint32_t /*block*/, ByteSpan /*bytes*/) {}  // for each call of `write`
-  size_t move_sheets_if(const std::function<bool(Copies)>& wanted, size_t most);
-  std::vector<Copies> take_blocks_for_sheets();
-  void write_sheets(const std::vector<Copies>& places, ByteSpan sheets);
+  size_t move_metadata_blocks_if(const std::function<bool(Copies)>& wanted, size_t most);
+  std::vector<Copies> take_blocks_for_metadata_blocks();
+  void write_metadata_blocks(const std::vector<Copies>& places, ByteSpan metadata_blocks);
 
-  SheetSource source_;
+  MetadataSource source_;
   Root root_;
   Map map_;
   FreeSpace free_;
-  Trays trays_;
+  DeltaBuffers delta_buffers_;
   uint64_t bytes_written_ = 0;
 };
 

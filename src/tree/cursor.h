@@ -3,7 +3,7 @@
 // Every change to a leaf's rows or to the range of keys that it covers changes the leaf's page, and so
 // does freeing it (except by destroy_chunk). So an unchanged leaf proves that what was read from it still
 // holds, absent keys included. (A leaf that one commit frees and creates again may have the same bytes
-// as before. It counts as changed because the pager gives every created page a new stamp.) For leaves that
+// as before. It counts as changed because the handle gives every created page a new stamp.) For leaves that
 // move between trees, the rule holds only of both trees together (graft.h).
 #pragma once
 

@@ -3,7 +3,7 @@
 // The space page holds the page count and the free runs that are at hand. More free runs wait in a chain
 // of run pages behind it. Taking or freeing pages edits the space page, and only when it overflows one
 // other. Nothing that a reader needs is on it. A page freed by a commit may be used again at once, since
-// the pager keeps the old version for older snapshots.
+// the handle keeps the old version for older snapshots.
 //
 // On a full disk, a page that lacks room (PageEditor::lacking_room) is handed out last, and does not become a run page.
 #pragma once

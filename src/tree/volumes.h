@@ -1,4 +1,4 @@
-// The catalogue of the feed's trees (feed/shelf.h). The feed is cut into *volumes*, so that its oldest commits can go
+// The catalogue of the feed's trees (feed/feed_store.h). The feed is cut into *volumes*, so that its oldest commits can go
 // as whole trees, which are freed without being read.
 //
 // Every change to a volume's record also changes root_page.

@@ -5,9 +5,9 @@
 #include "base/hooks.h"
 #include "base/scope_exit.h"
 #include "commit/commit_loop.h"
+#include "handle/standby.h"
 #include "history/epoch_opener.h"
 #include "history/tokens.h"
-#include "pager/standby.h"
 #include "txn/bookmarks.h"
 #include "txn/first_values.h"
 #include "txn/update.h"
@@ -50,7 +50,7 @@ class Batch final : public PendingCommit {
   // It may append no ticket.
   void run(std::vector<Ticket>& tickets) {
     reached("batch.begins");
-    report_lost_deferrals(engine_.pager(), committer(), true, deadline_);
+    report_lost_deferrals(engine_.handle(), committer(), true, deadline_);
     workspace_.begin(Mode::writing, Start::ordered);
     rank_.began_at = workspace_.position();
     workspace_.lane().unpin();
@@ -76,7 +76,7 @@ class Batch final : public PendingCommit {
     if (!last.wrote) complete(engine_, workspace_, last, wait, deadline_);
     append_tickets(tickets, ended, seen, last);
     if (last.wrote) {
-      Outcomes& outcomes = engine_.pager().outcomes();
+      Outcomes& outcomes = engine_.handle().outcomes();
       outcomes.after_ordering([&] { outcomes.see_through(tickets.back()); });  // a wait may fail
       complete(engine_, workspace_, last, wait, deadline_);
     }
@@ -231,7 +231,7 @@ class Batch final : public PendingCommit {
   size_t building_ = 0;
   size_t ever_run_ = 0;  // so many members
   uint32_t slow_reruns_ = 0;
-  Deadline deadline_ = engine_.pager().deadline();
+  Deadline deadline_ = engine_.handle().deadline();
   Claims::Rank rank_;
   EpochOpener epoch_opener_;
   Point seen_;  // the last commit before this build
@@ -251,7 +251,7 @@ void update_many(Engine& engine, Workspace& workspace, size_t count, const Index
   while (next() < count) {
     size_t loners = 1;
     if (count - next() > 1) {
-      engine.pager().before_transaction();
+      engine.handle().before_transaction();
       const auto batch = std::make_unique<Batch>(engine, workspace, next(), count - next(), body);
       batch->run(tickets);
       loners = batch->loners();

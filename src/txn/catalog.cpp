@@ -53,7 +53,7 @@ void Catalog::refresh(PageReader& pages) {
   leaks_version_ = root.leaks_version;
   has_feed_ = root.volumes_root != 0;
   feed_settings_version_ = feed::Settings::read(pages).version;
-  shelf_.reset();
+  feed_store_.reset();
   fed_.clear();
   shapes_.clear();
   recent_ = {};
@@ -90,9 +90,9 @@ uint64_t Catalog::table_of_commit_count(PageReader& pages) {
   return *table_of_commit_count_;
 }
 
-const feed::Shelf& Catalog::shelf(PageReader& pages) {
-  if (!shelf_) shelf_ = feed::Shelf::read(pages);
-  return *shelf_;
+const feed::FeedStore& Catalog::feed_store(PageReader& pages) {
+  if (!feed_store_) feed_store_ = feed::FeedStore::read(pages);
+  return *feed_store_;
 }
 
 const FedTable& Catalog::fed(PageReader& pages, uint64_t table) {

@@ -3,7 +3,7 @@
 
 #include <unordered_map>
 
-#include "feed/shelf.h"
+#include "feed/feed_store.h"
 #include "txn/large/layer_set.h"
 
 namespace wharf::txn {
@@ -52,7 +52,7 @@ class Catalog {
   bool has_feed() const { return has_feed_; }
   uint64_t feed_settings_version() const { return feed_settings_version_; }
   // These two are only for a database that has one.
-  const feed::Shelf& shelf(PageReader& pages);
+  const feed::FeedStore& feed_store(PageReader& pages);
   const FedTable& fed(PageReader& pages, uint64_t table);
 
  private:
@@ -71,7 +71,7 @@ class Catalog {
   std::optional<uint64_t> table_of_commit_count_;
   bool has_feed_ = false;
   uint64_t feed_settings_version_ = 0;
-  std::optional<feed::Shelf> shelf_;
+  std::optional<feed::FeedStore> feed_store_;
   std::unordered_map<uint64_t, FedTable> fed_;
 };
 

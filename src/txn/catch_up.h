@@ -12,7 +12,7 @@
 // more patience, up to about that slice's length.
 #pragma once
 
-#include "pager/pager.h"
+#include "handle/handle.h"
 
 namespace wharf::txn {
 

@@ -114,7 +114,7 @@ void Changes::write_row(feed::EventWriter& out, const Fed& fed, Bytes key, const
 
 // Rows that would push much else out of the feed are not listed, nor are those of a table that is damaged.
 bool Changes::may_list(const Shape& shape, KeyRange range) {
-  const uint64_t bytes_max = view_.catalog.shelf(view_.pages).settings.keep_bytes / old_rows_share;
+  const uint64_t bytes_max = view_.catalog.feed_store(view_.pages).settings.keep_bytes / old_rows_share;
   uint64_t bytes = 0;
   const auto measure = [&] {
     const auto rows = std::make_unique<MergeCursor>(view_.pages, shape, range, nullptr);

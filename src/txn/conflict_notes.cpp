@@ -30,7 +30,7 @@ void note_conflict(Workspace& workspace) noexcept {
   const Read* const read = lost_read(workspace);
   diag::Site site;
   if (read != nullptr) site = {read->is_point() ? Kind::key : Kind::range, read->table, read->begin};
-  diag::count_conflict(workspace.pager().diag(), site, [&] { return table_name_of(workspace, read); });
+  diag::count_conflict(workspace.handle().diag(), site, [&] { return table_name_of(workspace, read); });
 }
 
 // A large transaction has given up its snapshot by now, so this takes another.
@@ -52,7 +52,7 @@ void note_writes(Workspace& workspace) noexcept {
   for (const auto& [table, writes] : workspace.writes().tables()) {
     for (const auto& row : writes.rows) {
       if (++keys > sampled_keys_max) return;
-      diag::note_writer(workspace.pager().diag(), table, row.first);
+      diag::note_writer(workspace.handle().diag(), table, row.first);
     }
   }
 }

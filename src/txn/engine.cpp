@@ -14,11 +14,11 @@ constexpr size_t beats_bytes = 64;
 constexpr platform::Nanos first_read_patience_min = platform::second;
 
 // This process may be unable to write the log, as under a limit on the size of files, while the committer can.
-bool is_flushed_by_another(Pager& pager, LogPosition position, const Deadline& deadline) {
-  for (LogPosition durable = pager.confirmed(); durable < position; durable = pager.confirmed()) {
+bool is_flushed_by_another(Handle& handle, LogPosition position, const Deadline& deadline) {
+  for (LogPosition durable = handle.confirmed(); durable < position; durable = handle.confirmed()) {
     if (deadline.passed()) return false;
     reached("txn.leaves_flush_to_another");
-    pager.await_commit_after(durable, deadline.left());
+    handle.await_commit_after(durable, deadline.left());
   }
   return true;
 }
@@ -27,12 +27,12 @@ bool is_flushed_by_another(Pager& pager, LogPosition position, const Deadline& d
 
 // The upper area holds the count of cleanup's chunks, in a cache line of its own, and then the claims.
 Engine::Engine(const Location& location, const Options& options)
-    : pager_(location, options),
-      file_identity_(Location::fingerprint(pager_.files().main_reader())),
-      claims_(pager_, pager_.upper_area().subspan(beats_bytes)),
-      cleanup_(pager_, *reinterpret_cast<platform::Counter*>(pager_.upper_area().data())),
-      idle_(idle_workspaces_max, pager_.errors()) {
-  pager_.start_tending();
+    : handle_(location, options),
+      file_identity_(Location::fingerprint(handle_.files().main_reader())),
+      claims_(handle_, handle_.upper_area().subspan(beats_bytes)),
+      cleanup_(handle_, *reinterpret_cast<platform::Counter*>(handle_.upper_area().data())),
+      idle_(idle_workspaces_max, handle_.errors()) {
+  handle_.start_tending();
 }
 
 Engine::~Engine() {
@@ -59,14 +59,14 @@ Engine::WorkspacePtr Engine::idle_workspace() {
   Workspace* spare = spare_.load();
   if (spare != nullptr && spare_.compare_exchange(spare, nullptr)) return {spare, {this}};
   if (std::unique_ptr<Workspace> idle = idle_.take()) return {idle.release(), {this}};
-  return {std::make_unique<Workspace>(pager_, spare_buffers_).release(), {this}};
+  return {std::make_unique<Workspace>(handle_, spare_buffers_).release(), {this}};
 }
 
 // A standby keeps its tenure as it becomes the primary, so the gate must be seen open after the tenure is noted.
 Engine::WorkspacePtr Engine::workspace_for_writing() {
-  pager_.check_has_write_access();
+  handle_.check_has_write_access();
   WorkspacePtr result = workspace();
-  pager_.check_writable();
+  handle_.check_writable();
   return result;
 }
 
@@ -74,13 +74,13 @@ Engine::WorkspacePtr Engine::workspace_for_writing() {
 Engine::WorkspacePtr Engine::begin(Mode mode, Fresh fresh, const ExclusiveOptions* options) {
   // After outcome_unknown a plain snapshot is taken as the last word, even if it would otherwise be local.
   const std::optional<Outcomes::Doubts> doubts =
-      fresh >= Fresh::usual && mode != Mode::exclusive ? pager_.outcomes().unsettled_doubts() : std::nullopt;
-  if (fresh == Fresh::usual) fresh = pager_.options().local_reads && !doubts ? Fresh::local : Fresh::latest;
+      fresh >= Fresh::usual && mode != Mode::exclusive ? handle_.outcomes().unsettled_doubts() : std::nullopt;
+  if (fresh == Fresh::usual) fresh = handle_.options().local_reads && !doubts ? Fresh::local : Fresh::latest;
   WorkspacePtr result = mode == Mode::reading ? nullptr : workspace_for_writing();
   const auto take_snapshot = [&] {
-    pin_fresh(pager_, fresh, [&]() -> Lane& {
+    pin_fresh(handle_, fresh, [&]() -> Lane& {
       if (!result) result = workspace();
-      pager_.before_transaction();
+      handle_.before_transaction();
       mode == Mode::exclusive ? pin_exclusively(*result, *options) : pin(*result, mode, fresh);
       return result->lane();
     });
@@ -93,86 +93,86 @@ Engine::WorkspacePtr Engine::begin(Mode mode, Fresh fresh, const ExclusiveOption
     result->note_latest();
   }
   if (mode != Mode::exclusive && fresh >= Fresh::latest) check_doubts_are_recoverable(*result);
-  if (doubts) pager_.outcomes().note_settled(*doubts);
+  if (doubts) handle_.outcomes().note_settled(*doubts);
   return result;
 }
 
 // Pins after the commits in doubt.
 void Engine::pin(Workspace& workspace, Mode mode, Fresh fresh) {
-  const Region& region = pager_.log().region();
+  const Region& region = handle_.log().region();
   // On a node that is cut off they stay in doubt.
   if (fresh <= Fresh::local && awaits_relay(region)) return workspace.begin(mode, Start::durable);
-  const bool sees_deferred = fresh == Fresh::with_deferred && last_deferred() > pager_.confirmed();
+  const bool sees_deferred = fresh == Fresh::with_deferred && last_deferred() > handle_.confirmed();
   const Start start = sees_deferred ? Start::ordered : Start::durable;
   // A round has settled all that is ordered, and an onlooker sees a commit as soon as it is in the log's file.
-  const bool settles_all = fresh == Fresh::settled && !awaits_relay(region) && !pager_.log().is_followed();
+  const bool settles_all = fresh == Fresh::settled && !awaits_relay(region) && !handle_.log().is_followed();
   const LogPosition at_least = settles_all ? region->log.head.key() : no_position;
   const Disclosure disclosure(region);
-  const LogPosition orphaned = pager_.outcomes().must_see();
+  const LogPosition orphaned = handle_.outcomes().must_see();
   const LogPosition must_see = std::max({orphaned, disclosure.must_see(), at_least});
-  const LogPosition confirmed = start == Start::durable ? last_position : pager_.confirmed();
+  const LogPosition confirmed = start == Start::durable ? last_position : handle_.confirmed();
   workspace.begin(mode, start);
   if (must_see > std::min(workspace.position(), confirmed)) {
     reached("txn.settles_orphans");
     if (must_see > std::max(orphaned, at_least)) disclosure.note_wait();
-    const Deadline deadline = pager_.deadline();
+    const Deadline deadline = handle_.deadline();
     const platform::Nanos least =
-        must_see == pager_.outcomes().ordered_at_open() ? first_read_patience_min : 0;
+        must_see == handle_.outcomes().ordered_at_open() ? first_read_patience_min : 0;
     const Deadline step = deadline.for_step(std::max(deadline.left(), least));
     const std::optional<Error> error =
-        caught([&] { settle_read(pager_, &workspace.lane().committer(), must_see, step); }, Errc::io,
+        caught([&] { settle_read(handle_, &workspace.lane().committer(), must_see, step); }, Errc::io,
                Errc::no_space);
-    if (error && !is_flushed_by_another(pager_, must_see, Deadline(least))) throw Error(*error);
+    if (error && !is_flushed_by_another(handle_, must_see, Deadline(least))) throw Error(*error);
     workspace.begin(mode, start);
   }
 }
 
 // A read is taken as the last word on a commit in doubt, so it must not show one that no recovery would reach.
 void Engine::check_doubts_are_recoverable(Workspace& workspace) {
-  const Log& log = pager_.log();
+  const Log& log = handle_.log();
   if (!log.reset().has_damage()) return;
-  const LogPosition in_doubt = std::min(log.region()->flush.orphaned.load(), pager_.outcomes().must_see());
+  const LogPosition in_doubt = std::min(log.region()->flush.orphaned.load(), handle_.outcomes().must_see());
   if (!log.reset().is_behind_damage(in_doubt)) return;
   const std::optional<Error> damage = log.find_damage();
   if (!damage) return;
-  pager_.errors().attempt("checkpoint.background", [&] { await_read_durable(workspace.lane(), in_doubt); });
+  handle_.errors().attempt("checkpoint.background", [&] { await_read_durable(workspace.lane(), in_doubt); });
   if (!log.reset().is_behind_damage(in_doubt)) return;
-  fail(damage->code(), pager_.path(), "has commits in doubt that no recovery would reach (", damage->what(),
+  fail(damage->code(), handle_.path(), "has commits in doubt that no recovery would reach (", damage->what(),
        "); to save its rows, take a backup or ask for a local read");
 }
 
 void Engine::pin_exclusively(Workspace& workspace, const ExclusiveOptions& options) {
-  const Deadline usual = pager_.deadline();
+  const Deadline usual = handle_.deadline();
   Deadline deadline = options.timeout ? usual.for_step(options.timeout->count()) : usual;
   if (options.more_time) deadline.extend_by(options.more_time);
   diag::Stopwatch& stopwatch = workspace.stopwatch();
   stopwatch.begin_attempt(platform::now());
   stopwatch.enter(diag::Phase::exclusive);
   // It may write any key, and cannot give way later: nobody else can commit until it ends.
-  claims().await_elders(nullptr, {.began_at = pager_.ordered()}, deadline, stopwatch);
+  claims().await_elders(nullptr, {.began_at = handle_.ordered()}, deadline, stopwatch);
   workspace.lane().committer().begin_exclusive(deadline, options.tentative, options.passes_tentative);
   workspace.begin(Mode::exclusive, Start::ordered);
   stopwatch.note_exclusive();
-  if (!options.tentative) Disclosure(pager_.log().region()).withdraw();
+  if (!options.tentative) Disclosure(handle_.log().region()).withdraw();
   if (options.sees == Sees::durable ||
       (options.sees == Sees::ordered_for_all && (options.tentative || !try_disclose(workspace))))
-    settle_read(pager_, &workspace.lane().committer(), workspace.position(), usual);
+    settle_read(handle_, &workspace.lane().committer(), workspace.position(), usual);
 }
 
 // A node's confirmations may be taken back, and commits in doubt must be settled.
 bool Engine::try_disclose(Workspace& workspace) {
-  const LogPosition confirmed = pager_.confirmed();
-  const Region& region = pager_.log().region();
+  const LogPosition confirmed = handle_.confirmed();
+  const Region& region = handle_.log().region();
   return workspace.position() > confirmed && !is_of_cluster(region) &&
-         pager_.outcomes().must_see() <= confirmed &&
+         handle_.outcomes().must_see() <= confirmed &&
          workspace.lane().unchanged_since(tree::root_page, confirmed) &&
          Disclosure(region).try_disclose(workspace.position());
 }
 
-void check_position(const Pager& pager, LogPosition position) {
-  pager.log().catch_up();
-  if (position <= pager.ordered()) return;
-  fail(Errc::invalid_argument, pager.path(), "no commit has position ", position,
+void check_position(const Handle& handle, LogPosition position) {
+  handle.log().catch_up();
+  if (position <= handle.ordered()) return;
+  fail(Errc::invalid_argument, handle.path(), "no commit has position ", position,
        "; use a ticket or a position that this database gave out");
 }
 

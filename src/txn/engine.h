@@ -3,16 +3,16 @@
 
 #include <memory>
 
-#include "pager/freshness.h"
-#include "pager/idle_pool.h"
-#include "pager/settle.h"
+#include "handle/freshness.h"
+#include "handle/idle_pool.h"
+#include "handle/settle.h"
 #include "txn/large/cleanup.h"
 #include "txn/priority/claims.h"
 #include "txn/workspace.h"
 
 namespace wharf::txn {
 
-// Thread-safe. Like its Pager, it must be neither used nor destroyed in a forked child.
+// Thread-safe. Like its Handle, it must be neither used nor destroyed in a forked child.
 class Engine {
  public:
   // Ends the workspace's transaction, and keeps it for the next caller.
@@ -30,12 +30,12 @@ class Engine {
   // Begins every transaction but those of update.h. `options` are for Mode::exclusive, which sees all that is ordered.
   WorkspacePtr begin(Mode mode, Fresh fresh, const ExclusiveOptions* options = nullptr);
 
-  LogPosition last_deferred() { return pager_.outcomes().last_deferred(); }
+  LogPosition last_deferred() { return handle_.outcomes().last_deferred(); }
   void await_read_durable(Lane& lane, LogPosition position) {
-    settle_read(pager_, &lane.committer(), position, pager_.deadline());
+    settle_read(handle_, &lane.committer(), position, handle_.deadline());
   }
 
-  Pager& pager() { return pager_; }
+  Handle& handle() { return handle_; }
   Claims& claims() { return claims_; }
   Cleanup& cleanup() { return cleanup_; }
   SpareBuffers& spare_buffers() { return spare_buffers_; }
@@ -49,7 +49,7 @@ class Engine {
     try {
       return call();
     } catch (const Error& error) {
-      pager_.diag().record_for_caller(error);
+      handle_.diag().record_for_caller(error);
       throw;
     }
   }
@@ -58,10 +58,10 @@ class Engine {
   // and its Errc::outcome_unknown says that the commit is lost.
   template <class Call>
   decltype(auto) ask_about(Ticket ticket, const Call& call) {
-    if (pager_.log().is_followed()) return watch(call);
+    if (handle_.log().is_followed()) return watch(call);
     return watch([&] {
-      pager_.outcomes().check_is_ticket(ticket);
-      return pager_.outcomes().after_ordering(ticket, call);
+      handle_.outcomes().check_is_ticket(ticket);
+      return handle_.outcomes().after_ordering(ticket, call);
     });
   }
 
@@ -73,16 +73,16 @@ class Engine {
   bool try_disclose(Workspace& workspace);
 
   uint64_t fork_count_ = platform::fork_count();
-  Pager pager_;
+  Handle handle_;
   Location::Fingerprint file_identity_;
   Claims claims_;
   Cleanup cleanup_;
-  SpareBuffers spare_buffers_{pager_.errors()};
+  SpareBuffers spare_buffers_{handle_.errors()};
   platform::Atomic<Workspace*> spare_{};  // an idle workspace, which one thread gets without a lock
   IdlePool<Workspace> idle_;
 };
 
 // Errc::invalid_argument if the position, which came from the caller, lies past the end of the log.
-void check_position(const Pager& pager, LogPosition position);
+void check_position(const Handle& handle, LogPosition position);
 
 }  // namespace wharf::txn

@@ -4,9 +4,9 @@ namespace wharf::txn {
 
 // The large path also deals with events that are more than the feed may keep.
 void SmallEvents::gather(PageEditor& pages, Catalog& catalog, const WriteSet& writes) {
-  const feed::Shelf& shelf = catalog.shelf(pages);
+  const feed::FeedStore& feed_store = catalog.feed_store(pages);
   const uint64_t room = uint64_t{pages.pages_left()} / 2 * pages.body_bytes();
-  Changes changes({pages, catalog}, writes, std::min(room, shelf.settings.keep_bytes / 2));
+  Changes changes({pages, catalog}, writes, std::min(room, feed_store.settings.keep_bytes / 2));
   if (!changes.are_any()) return;
   try {
     changes.write_count(events_.emplace());
@@ -14,12 +14,13 @@ void SmallEvents::gather(PageEditor& pages, Catalog& catalog, const WriteSet& wr
   } catch (const Changes::TooMany&) {
     throw EditorFull{};
   }
-  shelf_ = shelf;
+  feed_store_ = feed_store;
   if (!changes.has_read_rows()) right_for_ = catalog.stamp();
 }
 
-void SmallEvents::append_to(const feed::Shelf& shelf, Committer& committer, const Options& options) const {
-  feed::append(committer.draft(), shelf, sign(committer, options), {.events = events_.value().bytes()});
+void SmallEvents::append_to(const feed::FeedStore& feed_store, Committer& committer,
+                            const Options& options) const {
+  feed::append(committer.draft(), feed_store, sign(committer, options), {.events = events_.value().bytes()});
 }
 
 }  // namespace wharf::txn

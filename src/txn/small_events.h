@@ -10,7 +10,7 @@ class SmallEvents {
   // Before any edit of each build, and always with the same writes. It throws EditorFull if they are too many for one commit.
   void prepare(PageEditor& pages, Catalog& catalog, const WriteSet& writes) {
     if (catalog.stamp() == right_for_) return;
-    shelf_.reset();
+    feed_store_.reset();
     right_for_.reset();
     if (catalog.has_feed()) gather(pages, catalog, writes);
   }
@@ -19,14 +19,14 @@ class SmallEvents {
 
   // After the other edits.
   void append(Committer& committer, const Options& options) const {
-    if (shelf_) append_to(*shelf_, committer, options);
+    if (feed_store_) append_to(*feed_store_, committer, options);
   }
 
  private:
   void gather(PageEditor& pages, Catalog& catalog, const WriteSet& writes);
-  void append_to(const feed::Shelf& shelf, Committer& committer, const Options& options) const;
+  void append_to(const feed::FeedStore& feed_store, Committer& committer, const Options& options) const;
 
-  std::optional<feed::Shelf> shelf_;  // if there are events
+  std::optional<feed::FeedStore> feed_store_;  // if there are events
   std::optional<feed::EventBuffer> events_;
   std::optional<LogPosition> right_for_;  // any build whose catalogue has this stamp
 };

@@ -5,7 +5,7 @@
 
 #include "base/hooks.h"
 #include "base/scope_exit.h"
-#include "pager/standby.h"
+#include "handle/standby.h"
 #include "platform/faults.h"
 #include "tree/catalog.h"
 #include "tree/lookahead.h"
@@ -29,10 +29,10 @@ void check_table_count(std::string_view path, uint64_t count) {
        " tables (limits::tables_max); drop some first");
 }
 
-Workspace::Workspace(Pager& pager, SpareBuffers& spares)
-    : pager_(pager),
-      lane_(pager.lane()),
-      key_bytes_max_(tree::key_bytes_max(pager.body_bytes())),
+Workspace::Workspace(Handle& handle, SpareBuffers& spares)
+    : handle_(handle),
+      lane_(handle.lane()),
+      key_bytes_max_(tree::key_bytes_max(handle.body_bytes())),
       own_writes_(&spares),
       // Far from other workspaces' ids, so that another transaction's savepoint is refused.
       last_savepoint_(platform::random_u64() >> 1) {}
@@ -47,12 +47,12 @@ void Workspace::begin(Mode mode, Start start) {
   position_ = lane_->pin(start);
   catalog_->refresh(*lane_);
   if (catalog_->has_feed())
-    pager_.require_features(feed_feature);  // a standby gets the feed without the flag
+    handle_.require_features(feed_feature);  // a standby gets the feed without the flag
 }
 
 // If the node has taken nobody else's commit by the end of a later round, it had the latest all along.
 void Workspace::check_was_latest(const Deadline& deadline) {
-  if (!is_latest_) await_latest(pager_, deadline);
+  if (!is_latest_) await_latest(handle_, deadline);
   note_latest();
 }
 
@@ -85,7 +85,7 @@ bool Workspace::end_member() noexcept {
 void Workspace::leave_batch() {
   if (member_ == Member::none) return;
   member_ = Member::has_left;
-  fail(Errc::conflict, pager_.path(),
+  fail(Errc::conflict, handle_.path(),
        "update_many will run this transaction again by itself; let this error pass");
 }
 
@@ -113,12 +113,12 @@ void Workspace::end() noexcept {
 const Shape& Workspace::open(Table table) {
   static constexpr Shape uncommitted;
   if (const TableWrites* written = writes_->find(table.id)) {
-    if (written->dropped) fail_no_such_table(pager_.path(), table);
+    if (written->dropped) fail_no_such_table(handle_.path(), table);
     if (written->created) return uncommitted;
   }
   const Shape& shape = catalog_->shape(*lane_, table.id);
   if (notes_reads()) reads_.tables.try_emplace(table.id, shape.exists());
-  if (!shape.exists()) fail_no_such_table(pager_.path(), table);
+  if (!shape.exists()) fail_no_such_table(handle_.path(), table);
   return shape;
 }
 
@@ -128,7 +128,7 @@ void Workspace::check_key(Bytes key) const {
 
 void Workspace::check_room(uint64_t more_bytes) const {
   if (writes_->totals().bytes + more_bytes <= limits::transaction_bytes_max) return;
-  fail(Errc::limit_exceeded, pager_.path(), "a transaction writes at most ", limits::transaction_bytes_max,
+  fail(Errc::limit_exceeded, handle_.path(), "a transaction writes at most ", limits::transaction_bytes_max,
        " bytes (limits::transaction_bytes_max); split it, or use a bulk load");
 }
 
@@ -288,7 +288,7 @@ void Workspace::add(Table table, Bytes key, uint64_t amount) {
 // The id is needed before the commit, and a counter would make creations conflict. Hence a random one.
 Table Workspace::create_table(Bytes name) {
   if (const auto existing = find_table(name)) return *existing;
-  check_table_count(pager_.path(), catalog_->table_count(*lane_) + writes_->totals().tables_added + 1);
+  check_table_count(handle_.path(), catalog_->table_count(*lane_) + writes_->totals().tables_added + 1);
   Table table;
   while (table.id == 0) table.id = platform::random_u64() >> 1;
   writes_->create_table(table.id, name);
@@ -310,12 +310,12 @@ Savepoint Workspace::savepoint() {
 
 void Workspace::rollback_to(Savepoint savepoint) {
   if (writes_->rollback_to(savepoint.id)) return;
-  fail(Errc::invalid_argument, pager_.path(),
+  fail(Errc::invalid_argument, handle_.path(),
        "the savepoint is not this transaction's, or was undone by a rollback to an earlier one");
 }
 
-Pager::LanePtr Workspace::second_lane() const {
-  Pager::LanePtr second = pager_.lane();
+Handle::LanePtr Workspace::second_lane() const {
+  Handle::LanePtr second = handle_.lane();
   second->committer().join_work_of(lane_->committer());
   return second;
 }
@@ -326,7 +326,7 @@ bool Workspace::advance(std::vector<size_t>& changed_counters, CatchUp& catch_up
     reads_.index_by_leaf();
   }
   // Comparing keys takes both snapshots at once, and so a second lane.
-  Pager::LanePtr second = reads_.keys.empty() ? Pager::LanePtr(nullptr, {&pager_}) : second_lane();
+  Handle::LanePtr second = reads_.keys.empty() ? Handle::LanePtr(nullptr, {&handle_}) : second_lane();
   Lane& later = second ? *second : *lane_;
   const ScopeExit unless_kept([&]() noexcept {
     if (lane_.get() != &later) catch_up.let_go();

@@ -21,7 +21,7 @@ class Workspace {
   // With more reads, `advance` indexes them by leaf.
   static constexpr size_t unindexed_reads_max = 1000;
 
-  Workspace(Pager& pager, SpareBuffers& spares);
+  Workspace(Handle& handle, SpareBuffers& spares);
 
   // Starts a transaction, in place of any earlier one.
   void begin(Mode mode, Start start);
@@ -77,9 +77,9 @@ class Workspace {
   // The catalogue to go with the pages that a commit is being built on, before any edit.
   Catalog& catalog_for(PageEditor& pages);
 
-  Pager& pager() const { return pager_; }
+  Handle& handle() const { return handle_; }
   Lane& lane() const { return *lane_; }  // a different one after `advance`
-  Pager::LanePtr second_lane() const;    // for the same transaction, and so of the same tenure
+  Handle::LanePtr second_lane() const;   // for the same transaction, and so of the same tenure
   diag::Stopwatch& stopwatch() const { return lane_->committer().stopwatch(); }
   View view() const { return {*lane_, *catalog_}; }
   Mode mode() const { return mode_; }
@@ -97,8 +97,8 @@ class Workspace {
   void check_room(uint64_t more_bytes) const;
   std::optional<Bytes> storable_bound(Bytes bound, std::optional<std::string>& buffer) const;
 
-  Pager& pager_;
-  Pager::LanePtr lane_;
+  Handle& handle_;
+  Handle::LanePtr lane_;
   uint32_t key_bytes_max_;
   Mode mode_ = Mode::reading;
   bool is_latest_ = false;

@@ -75,7 +75,7 @@ bool WorkspaceCursor::seek_past_gap(std::optional<Bytes> key, Direction directio
 // After a move that failed, "no more rows" would be a wrong answer.
 bool WorkspaceCursor::stay_off_rows() const {
   if (place_ == Place::no_row) return false;
-  fail(Errc::invalid_argument, workspace_.pager().path(),
+  fail(Errc::invalid_argument, workspace_.handle().path(),
        "the cursor lost its place when its last move failed; seek to a key to go on");
 }
 

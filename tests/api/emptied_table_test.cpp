@@ -21,9 +21,10 @@ class EmptiedTable : public Api {
   }
 
   void edit(const std::function<void(PageEditor&, const tree::TableRecord&)>& change) {
-    Pager& pager = Database::State::engine_behind(db()).pager();
-    txn::Chunker(pager).commit(
-        *pager.lane(), [&](txn::Chunk& pages) { change(pages, tree::find_table(pages, table_.id).value()); });
+    Handle& handle = Database::State::engine_behind(db()).handle();
+    txn::Chunker(handle).commit(*handle.lane(), [&](txn::Chunk& pages) {
+      change(pages, tree::find_table(pages, table_.id).value());
+    });
   }
 
   // A matcher that fails would commit again, and report that call's error.

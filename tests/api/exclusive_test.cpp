@@ -148,7 +148,7 @@ TEST_F(Exclusive, OneThatIsOrderedForAllWaitsOnlyForRowsThatAreNotDurableAndShow
   const auto first = unflushed("first");
   Transaction writer = db().begin_exclusive(Sees::ordered_for_all);
   writer.await_durable(table_, key_of(999));
-  const bool went_ahead = !is_flushed();  // unless a tender has come by
+  const bool went_ahead = !is_flushed();  // unless a maintenance thread has come by
   EXPECT_EQ(reader.snapshot().get(table_, key_of(0)), "first");
   writer.rollback();
 

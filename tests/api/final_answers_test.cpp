@@ -37,7 +37,7 @@ TEST(FinalAnswers, NoReadShowsACommitInDoubtThatNoRecoveryWouldReach) {
   std::optional<std::string> shown;
   unrecorded(
       "a refusal shows no row", [&] { shown = db.snapshot().get(table, "in doubt"); }, Errc::corrupt);
-  const bool is_lost = error && Database::State::engine_behind(db).pager().log().reset().has_damage();
+  const bool is_lost = error && Database::State::engine_behind(db).handle().log().reset().has_damage();
   EXPECT_EQ(shown.has_value(), !is_lost);
 }
 

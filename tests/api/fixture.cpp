@@ -2,7 +2,7 @@
 
 #include <pthread.h>
 
-#include "pager/pager.h"
+#include "handle/handle.h"
 #include "tree/catalog.h"
 #include "tree/check.h"
 
@@ -107,8 +107,8 @@ Rows Api::rows() {
 }
 
 size_t Api::hidden_trees() {
-  Pager pager(path(), options_);
-  const Pager::LanePtr lane = pager.lane();
+  Handle handle(path(), options_);
+  const Handle::LanePtr lane = handle.lane();
   lane->pin(Start::ordered);
   for (const tree::Damage& damage : tree::check(*lane).damage) {
     ADD_FAILURE() << "page " << damage.page << " of " << damage.owner << ": " << damage.cause;

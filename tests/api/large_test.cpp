@@ -4,7 +4,7 @@
 #include <thread>
 
 #include "api/fixture.h"
-#include "pager/pager.h"
+#include "handle/handle.h"
 #include "txn/large/layer_set.h"
 #include "wharf/operations.h"
 
@@ -92,9 +92,9 @@ TEST_F(Large, KilledAfterPublishingItIsFinishedInTheBackgroundOnceItHasSlowedACo
     });
   }
   instrumented::on_step([](std::string_view /*step*/) {});
-  Pager pager(path(), options_);
+  Handle handle(path(), options_);
   EXPECT_TRUE(eventually([&] {
-    const Pager::LanePtr lane = pager.lane();
+    const Handle::LanePtr lane = handle.lane();
     lane->pin(Start::ordered);
     return txn::PublishedSets::read(*lane).oldest_first().empty();
   }));

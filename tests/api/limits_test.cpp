@@ -7,7 +7,7 @@
 
 #include "api/fixture.h"
 #include "commit/commit_loop.h"
-#include "pager/pager.h"
+#include "handle/handle.h"
 #include "tree/space.h"
 
 namespace wharf::test {
@@ -18,8 +18,8 @@ using Limits = Api;
 TEST_F(Limits, FourThousandHandlesAreOpenAtOnceAndEachCommits) {
   constexpr int processes = 32;
   constexpr int handles_each = 128;
-  const auto count = [&](Database& handle) {
-    handle.update([&](Transaction& transaction) { transaction.add(table_, "count", 1); });
+  const auto count = [&](Database& other) {
+    other.update([&](Transaction& transaction) { transaction.add(table_, "count", 1); });
   };
   std::vector<std::unique_ptr<Child>> children;
   for (int process = 0; process < processes; ++process) {
@@ -81,32 +81,32 @@ TEST_F(Limits, SnapshotsLeaveASlotForACheckpoint) {
   db().checkpoint();
 }
 
-size_t slots_in_use(const Pager& pager) {
-  return std::ranges::count_if(pager.log().region()->slots,
+size_t slots_in_use(const Handle& handle) {
+  return std::ranges::count_if(handle.log().region()->slots,
                                [](const Slot& slot) { return slot.owner.load() != 0; });
 }
 
 TEST_F(Limits, ClosedSnapshotsGiveTheirSlotsBack) {
   options_.geometry.cache_pages = 8;
-  const Pager observer(path(), options_);
+  const Handle observer(path(), options_);
   const size_t before = slots_in_use(observer);
   std::vector<Database> handles;
   while (handles.size() < 60) {
-    Database& handle = handles.emplace_back(Database::open(path(), options_));
+    Database& other = handles.emplace_back(Database::open(path(), options_));
     std::vector<Snapshot> burst;
-    while (burst.size() < 320) burst.push_back(handle.snapshot());
+    while (burst.size() < 320) burst.push_back(other.snapshot());
   }
   // If they never come back, the test's own timeout ends this.
   while (slots_in_use(observer) > before + 3 * handles.size()) platform::sleep_for(platform::millisecond);
-  for (Database& handle : handles) EXPECT_EQ(handle.snapshot().get(table_, "key"), std::nullopt);
+  for (Database& other : handles) EXPECT_EQ(other.snapshot().get(table_, "key"), std::nullopt);
 }
 
 // At 10,000 flushes a second, a 32-bit word wraps in five days.
 TEST_F(Limits, NoCommitIsLostWhileTheRoundsAndSignalsWrapAround) {
   constexpr int threads = 16;
   constexpr int commits_each = 200;
-  const Pager pager(path(), options_);
-  SharedState& shared = pager.log().region().state();
+  const Handle handle(path(), options_);
+  SharedState& shared = handle.log().region().state();
   for (Atomic<uint32_t>* word :
        {&shared.flush.waiters.signal, &shared.gate.signal, &shared.handles.next_slot_to_probe}) {
     word->store(UINT32_MAX - 7);
@@ -117,10 +117,10 @@ TEST_F(Limits, NoCommitIsLostWhileTheRoundsAndSignalsWrapAround) {
     transaction.put(table_, "count", counter(counter_in(transaction, table_, "count") + 1));
   };
   const auto work = [&] {
-    Database handle = Database::open(path());
+    Database other = Database::open(path());
     for (int done = 0; done < commits_each; done += 2) {
-      handle.update(increment);
-      Transaction transaction = handle.begin_exclusive();
+      other.update(increment);
+      Transaction transaction = other.begin_exclusive();
       increment(transaction);
       transaction.commit();
     }
@@ -134,13 +134,13 @@ constexpr uint32_t pages_spare = 2000;
 
 // All but the last page numbers are reserved and never written.
 void create_nearly_largest(const std::string& path) {
-  Pager pager(path, {});
+  Handle handle(path, {});
   const auto reserve = [&](PageEditor& pages) {
     tree::allocate_page(pages);
     tree::reserve_run(pages, limits::pages_max - pages_spare - tree::page_count(pages));
     return true;
   };
-  order_edits(pager.lane()->committer(), reserve, pager.deadline());
+  order_edits(handle.lane()->committer(), reserve, handle.deadline());
 }
 
 TEST(Limit, ABulkLoadThatOutgrowsTheLargestFileEnds) {

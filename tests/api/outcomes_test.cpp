@@ -296,7 +296,7 @@ TEST_F(Outcome, AKeptHandleWaitsForNoPausedCommitterAndNoticesItsDeathBeforeItsL
   *done = true;
 }
 
-TEST_F(Outcome, AKeptHandleNoticesADeathWithNoLifelineBeforeItsLocksGo) {
+TEST_F(Outcome, AKeptHandleNoticesADeathWithNoLivenessFutexBeforeItsLocksGo) {
   Database bystander = open();
   Shared<std::atomic<bool>> done;
   ASSERT_TRUE(Child([&] {

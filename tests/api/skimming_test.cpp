@@ -37,12 +37,13 @@ class Skimming : public Api {
   Rows rows_ = numbered_rows(row_count, 200);
 };
 
-TEST_F(Skimming, ReadersUseEachOthersPrints) {
+TEST_F(Skimming, ReadersUseEachOthersChecksumSets) {
   expect_rows(new_reader(), rows_);
-  const uint64_t stored = times_reached("prints.before_store"), used = times_reached("prints.used");
+  const uint64_t stored = times_reached("checksum_sets.before_store"),
+                 used = times_reached("checksum_sets.used");
   expect_rows(new_reader(), rows_);
-  EXPECT_GT(times_reached("prints.used"), used + 100);
-  EXPECT_LT(times_reached("prints.before_store"), stored * 3 / 2);
+  EXPECT_GT(times_reached("checksum_sets.used"), used + 100);
+  EXPECT_LT(times_reached("checksum_sets.before_store"), stored * 3 / 2);
 }
 
 TEST_F(Skimming, EachSnapshotSeesItsOwnVersion) {
@@ -51,13 +52,13 @@ TEST_F(Skimming, EachSnapshotSeesItsOwnVersion) {
   Snapshot old = new_reader();
   change_some_rows();
   expect_rows(new_reader(), rows_);
-  EXPECT_GT(times_reached("prints.patches"), 0U);
+  EXPECT_GT(times_reached("checksum_sets.patches"), 0U);
   expect_rows(std::move(old), old_rows);
   db().checkpoint();
   expect_rows(new_reader(), rows_);
 }
 
-TEST_F(Skimming, DamageThatFollowsAPrintIsNotServed) {
+TEST_F(Skimming, DamageThatFollowsAChecksumSetIsNotServed) {
   const std::string key = key_of(row_count / 2), mark = "a value that no other row has";
   rows_[key] = mark + std::string(200 - mark.size(), '.');
   const std::string copy = path() + "-copy";
@@ -79,14 +80,14 @@ TEST_F(Skimming, DamageThatFollowsAPrintIsNotServed) {
   EXPECT_THAT([&] { return snapshot.get(table_, key); }, FailsWith(Errc::corrupt));
 }
 
-TEST_F(Skimming, PrintsThatNobodyUsesAreGivenBack) {
+TEST_F(Skimming, ChecksumSetsThatNobodyUsesAreGivenBack) {
   expect_rows(new_reader(), rows_);
   instrumented::always_choose("tend.often");
-  const Database tender = Database::open(path());
+  const Database maintenance = Database::open(path());
   instrumented::always_choose("reader.map");
-  for (int naps = 0; naps < 2000 && times_reached("prints.given_back") == 0; ++naps)
+  for (int naps = 0; naps < 2000 && times_reached("checksum_sets.given_back") == 0; ++naps)
     std::this_thread::sleep_for(std::chrono::milliseconds(10));
-  EXPECT_GT(times_reached("prints.given_back"), 0U);
+  EXPECT_GT(times_reached("checksum_sets.given_back"), 0U);
   expect_rows(new_reader(), rows_);
 }
 

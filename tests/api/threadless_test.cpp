@@ -3,7 +3,7 @@
 
 #include <thread>
 
-#include "pager/idle_pool.h"
+#include "handle/idle_pool.h"
 
 namespace wharf::test {
 namespace {

@@ -50,7 +50,7 @@ class SetClock : public Archive {
   }
   ~SetClock() override { date_shift = uptime_shift = 0; }
 
-  Pager& pager() { return Database::State::engine_behind(database()).pager(); }
+  Handle& handle() { return Database::State::engine_behind(database()).handle(); }
 
   static void pass(int64_t span) {
     date_shift += span;
@@ -73,7 +73,7 @@ class SetClock : public Archive {
   }
 
   void archive() {
-    if (!streamer_) streamer_.emplace(pager(), *store_, platform::second);
+    if (!streamer_) streamer_.emplace(handle(), *store_, platform::second);
     streamer_->run_round(0, true);
   }
   void stop_archiver() { streamer_.reset(); }
@@ -88,7 +88,7 @@ class SetClock : public Archive {
     pass(down);
     set_error(error);
     uptime_shift += 10 * second - platform::uptime() / platform::millisecond;
-    pager().log().region()->node.boot.store(platform::random_u64() | 1);
+    handle().log().region()->node.boot.store(platform::random_u64() | 1);
     Head head = read_head(*store_).value();
     head.odometer.read_at.uptime.boot = 0;
     put_object(*store_, head_name, bytes_of(head));

@@ -140,7 +140,7 @@ TEST_F(ClusterArchive, HasEveryConfirmedCommitAndNoOtherAcrossFailovers) {
       for (Site* host : hosts) try {
           Database database = host->open();
           // As on machines of their own, so that each failover is a change of boot.
-          Database::State::engine_behind(database).pager().log().region()->node.boot.store(
+          Database::State::engine_behind(database).handle().log().region()->node.boot.store(
               checksum(host->path()));
           if (host == but || database.role().role != Role::primary) continue;
           workload_.write(database, 5);

@@ -340,12 +340,12 @@ TEST_F(Copies, AnArchiverDoesNotLeaveItsWorkToAnIdleCopys) {
   take_base();
   copy("live", "clone");
   const Database clone = Database::open(directory_.file("clone/port.db"));
-  const auto pager_of = [](const Database& each) -> Pager& {
-    return Database::State::engine_behind(each).pager();
+  const auto handle_of = [](const Database& each) -> Handle& {
+    return Database::State::engine_behind(each).handle();
   };
   const std::unique_ptr<Store> store = open_store({.place = place_});
   const platform::Nanos interval = 3600 * platform::second;
-  LogStreamer ours(pager_of(database()), *store, interval), clones(pager_of(clone), *store, interval);
+  LogStreamer ours(handle_of(database()), *store, interval), clones(handle_of(clone), *store, interval);
   ours.run_round(0, false);
   const State last = write();
   for (int round = 0; round < 2; ++round) {
@@ -368,7 +368,7 @@ TEST_F(Copies, ABackupOfAnUndoneHistoryDoesNotReplaceWhatWasRestored) {
   expect_command({"restore", restored_, directory_.file("undone.bak")}, 2, "ask to replace");
 }
 
-TEST_F(Copies, ASpareThatGaveABaseEndsOnlyWithACommit) {
+TEST_F(Copies, ARestoredCopyThatGaveABaseEndsOnlyWithACommit) {
   const std::string full = directory_.file("full"), next = directory_.file("next");
   write();
   const uint64_t since = backup(database(), full).next_since;

@@ -19,12 +19,12 @@ namespace fs = std::filesystem;
 class Side {
  public:
   std::string path() const { return folder_.file("db"); }
-  std::string spool() const { return home_.file("spool"); }
+  std::string spool() const { return state_dir_.file("spool"); }
   Database open() const { return past_roll_call(Database::open(path(), options())); }
   RealEngine* operator->() { return &engine_.value(); }
 
   void start() {
-    engine_.emplace(path(), home_.path(), EngineOptions{.sets_log_keep = true, .handle = options()});
+    engine_.emplace(path(), state_dir_.path(), EngineOptions{.sets_log_keep = true, .handle = options()});
     if (engine_->confirms_alone()) engine_->open_as_primary();
     engine_->start_ringing([] {}, [this](const std::string& line) { log = line; });
   }
@@ -53,7 +53,7 @@ class Side {
   }
 
   wharf::test::TempDir folder_;
-  wharf::test::TempDir home_;
+  wharf::test::TempDir state_dir_;
   std::optional<RealEngine> engine_;
 };
 
@@ -62,7 +62,7 @@ class Copies : public testing::Test {
   Copies() {
     fill("rows", "first");
     primary_.start();
-    primary_->found(epoch_by_clock(), {});
+    primary_->found(term_by_clock(), {});
     standby_.start();
   }
 
@@ -87,7 +87,7 @@ class Copies : public testing::Test {
     while (standby_->last() != primary_->last()) copy_parts(1);
   }
   void expect_same_rows() {
-    for (Side* side : {&primary_, &standby_}) (*side)->release_reads((*side)->read_ticket());
+    for (Side* side : {&primary_, &standby_}) (*side)->release_reads((*side)->read_index());
     Database copy = standby_.open();
     ASSERT_THAT(check(copy).damage, testing::IsEmpty());
     Snapshot copied = copy.snapshot();
@@ -150,8 +150,8 @@ TEST_F(Copies, MissNoPageIfThePrimarysFilesArePutBackBesideItsLandmarks) {
   primary_.stop();
   const wharf::test::TempDir old;
   primary_.copy_files_to(old.path());
-  for (uint64_t session = 1; session < 20; ++session)
-    RealEngine(primary_.path(), old.path(), {.sets_log_keep = true, .log_keep_bytes = session << 30});
+  for (uint64_t run = 1; run < 20; ++run)
+    RealEngine(primary_.path(), old.path(), {.sets_log_keep = true, .log_keep_bytes = run << 30});
   primary_.start();
   leave_landmark();
   primary_.stop();
@@ -174,9 +174,9 @@ TEST_F(Copies, OverwriteNoCommitThatThePrimaryHasLostAndCanNoLongerJudge) {
   primary_.stop();
 
   primary_.put_back(old.path());
-  for (int session = 0; session < 12; ++session) fill("rows", std::to_string(session), 1);
+  for (int run = 0; run < 12; ++run) fill("rows", std::to_string(run), 1);
   primary_.start();
-  txn::Chunker(primary_->pager()).commit(*primary_->pager().lane(), tree::make_room_for_epoch);
+  txn::Chunker(primary_->handle()).commit(*primary_->handle().lane(), tree::make_room_for_epoch);
   fill("rows", "which makes that durable", 1);
   EXPECT_THAT([&] { next_part(); }, testing::ThrowsMessage<Refused>(HasSubstr("no longer knows")));
 }
@@ -184,7 +184,7 @@ TEST_F(Copies, OverwriteNoCommitThatThePrimaryHasLostAndCanNoLongerJudge) {
 TEST_F(Copies, MissNoPageThatTheStandbyChangesByConfirmingItsTailMeanwhile) {
   copy_the_rest();
   for (Side* side : {&primary_, &standby_}) (*side)->join_quorum(primary_->database_id());
-  primary_->begin_epoch(primary_->last().epoch + 1);
+  primary_->begin_term(primary_->last().term + 1);
   primary_->allow_writes(true);
   Database database = primary_.open();
   const auto put = [&](const char* key, const std::string& value) {
@@ -238,7 +238,7 @@ class CopiesAfterDamage : public Copies {
     return Database::open(standby_.path(), {.timeout = std::chrono::seconds(1), .local_reads = true});
   }
   void give_standby_a_tail_on_a_damaged_page() {
-    standby_->begin_epoch(standby_->last().epoch + 2);
+    standby_->begin_term(standby_->last().term + 2);
     standby_->allow_writes(true);
     const auto write = [](Transaction& writes) {
       for (const char* table : {"frail", "rows"})
@@ -275,7 +275,7 @@ TEST_F(CopiesAfterDamage, ShowNoStateThatIsOlderThanTheStandbyHadConfirmed) {
   primary_.start();
   primary_->join_quorum(primary_->database_id());
   const uint64_t copied = primary_->last().number;
-  const Point shown = primary_->begin_epoch(primary_->last().epoch + 1);
+  const Point shown = primary_->begin_term(primary_->last().term + 1);
   const auto catch_up = [&] {
     standby_->append(primary_->read_commits(copied, 1 << 20));
     standby_->confirm(shown.number);
@@ -289,7 +289,7 @@ TEST_F(CopiesAfterDamage, ShowNoStateThatIsOlderThanTheStandbyHadConfirmed) {
   ASSERT_EQ(standby_->last().number, copied);
 
   standby_->tend({});
-  standby_->release_reads(standby_->read_ticket());  // or readers would wait for that alone
+  standby_->release_reads(standby_->read_index());  // or readers would wait for that alone
   Database reader = open_standby_briefly();
   EXPECT_THROW((void)reader.snapshot(), Error);
   catch_up();

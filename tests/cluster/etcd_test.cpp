@@ -64,7 +64,7 @@ TEST(Etcd, AChangeIsStoredOnlyOverTheRecordThatItWasMadeFrom) {
     record.add("c", "c");
   });
   EXPECT_EQ(attempts, 2);
-  EXPECT_EQ(theirs.read().record.members.size(), 3U);
+  EXPECT_EQ(theirs.read().record.peers.size(), 3U);
 }
 
 TEST(Etcd, ADeadEndpointIsPassedOverAndASilentOneTimesOut) {
@@ -155,7 +155,7 @@ TEST(Etcd, EachAddressOfANameIsAsked) {
 TEST(Etcd, AMemberThatIsBehindAndAloneIsPassedOver) {
   const EtcdServer behind, current;
   Record later = founded();
-  later.raise_epoch();
+  later.raise_term();
   Etcd(behind.options(), "yard").create(founded());
   Etcd(current.options(), "yard").create(later);
   EtcdOptions options = behind.options();
@@ -168,7 +168,7 @@ TEST(Etcd, AMemberThatIsBehindAndAloneIsPassedOver) {
 TEST(Etcd, ARelayLeavesAnOutdatedMemberOnceTheOthersAnswerAgain) {
   EtcdServer behind, current;
   Record later = founded();
-  later.raise_epoch();
+  later.raise_term();
   Etcd(behind.options(), "yard").create(founded());
   Etcd(current.options(), "yard").create(later);
   EtcdOptions options = behind.options();

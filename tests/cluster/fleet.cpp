@@ -112,7 +112,7 @@ void Site::kill() {
 
 void Site::signal(int number) const {
   signal_relay(number);
-  if (const std::optional<pid_t> id = spare()) ::kill(*id, number);
+  if (const std::optional<pid_t> id = fallback()) ::kill(*id, number);
 }
 
 void Site::check() {

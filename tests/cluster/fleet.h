@@ -27,7 +27,7 @@ class Site {
 
   const Name& name() const { return name_; }
   std::string path() const { return directory_.file("yard.db"); }
-  std::string home() const { return directory_.file(".yard.db-relay"); }
+  std::string state_dir() const { return directory_.file(".yard.db-relay"); }
   std::string address() const;  // by a host's name
   void trade_addresses(Site& other) { std::swap(port_, other.port_); }
   Database open() const;
@@ -44,10 +44,10 @@ class Site {
   void start();
   void stop();  // as a service manager does
   void kill();
-  void signal(int number) const;  // the relay and its spare
+  void signal(int number) const;  // the relay and its fallback sender
   void signal_relay(int number) const { relay_.value().signal(number); }
   pid_t relay_id() const { return relay_.value().id(); }
-  std::optional<pid_t> spare() const { return relay_.value().child(); }
+  std::optional<pid_t> fallback() const { return relay_.value().child(); }
   void check();  // throws if its relay has ended by itself
   size_t times_logged(const std::string& words) const;
   void await_log(const std::string& words, size_t times = 1);

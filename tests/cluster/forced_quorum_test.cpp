@@ -125,7 +125,7 @@ TEST_F(LostEtcd, AHostThatIsCutOffForksAndTheTwoAreNeverMixed) {
   a_.await_status(1, "has the new id " + id_of(c_));
   b_.stop();
   b_.remove_database();
-  fs::remove_all(b_.home());
+  fs::remove_all(b_.state_dir());
   b_.start();
   c_.await_status(1, "voters    b, c");
   EXPECT_EQ(tables_of(b_), Words{"first"});
@@ -155,10 +155,10 @@ TEST_F(LostEtcd, AForkHasTheCommitsThatWereStoredAndNotKnownToBeConfirmed) {
 TEST_F(LostEtcd, AForkThatWasCutShortAnswersNobodyUntilItIsFinished) {
   {
     Database old = c_.open();
-    backup(old, fs::path(c_.home()) / "fork-backup");
+    backup(old, fs::path(c_.state_dir()) / "fork-backup");
   }
   c_.stop();
-  restore({fs::path(c_.home()) / "fork-backup"}, c_.path(), {.replace = true});
+  restore({fs::path(c_.state_dir()) / "fork-backup"}, c_.path(), {.replace = true});
   EXPECT_THROW(c_.open(), Error);
   EXPECT_EQ(run({WHARF_COMMAND, "cluster", "promote", c_.path(), "--accept-loss", "--timeout", "0.1"}).status,
             0);

@@ -108,7 +108,7 @@ TEST_F(Founding, ALaterPrimaryTakesOverAQuorumThatHasConfirmedNothing) {
   replace_a_by_b();
   const Glance founder = glance_at(a_.path());
   Etcd(etcd_.options(), founder.database)
-      .create(Record::found("a", a_.address(), {founder.epoch, founder.commit}));
+      .create(Record::found("a", a_.address(), {founder.term, founder.commit}));
   start_with_etcd(b_);
   b_.await_status(1, "voters    b");
   start(c_);
@@ -177,7 +177,7 @@ TEST_F(Founding, NothingIsConfirmedWhileEtcdIsAwayThoughTheRelayRestarts) {
 }
 
 TEST_F(Founding, RelaysThatAreStartedWithoutEtcdAgainGoOnAsBefore) {
-  const uint64_t epoch = a_.open().role().epoch;
+  const uint64_t term = a_.open().role().epoch;
   etcd_.kill();
   for (Site* host : {&b_, &a_}) {
     host->stop();
@@ -187,7 +187,7 @@ TEST_F(Founding, RelaysThatAreStartedWithoutEtcdAgainGoOnAsBefore) {
     start(*host);
     host->await_status(0, "following");
   }
-  EXPECT_EQ(a_.open().role().epoch, epoch);
+  EXPECT_EQ(a_.open().role().epoch, term);
   a_.open().table("second");
   EXPECT_TRUE(b_.open().snapshot().find_table("second"));
   const Database program = a_.open();
@@ -223,7 +223,7 @@ TEST_F(Founding, AStandbyThatWasGivenEtcdIsPromotedIntoAQuorum) {
   b_.await_status(0, "voters    a, b, c");
 }
 
-TEST_F(Founding, APromotionSparesThePrimaryTheWaitForALostHost) {
+TEST_F(Founding, APromotionFallbackSendersThePrimaryTheWaitForALostHost) {
   Database program = a_.open();
   stop_all();
   program.table("second");

@@ -79,7 +79,7 @@ TEST_F(FullDisks, AQuorumDoesSoWhereTheLogTakesOverHalfOfADisk) {
   expect_quorum_to_refuse_growth_and_go_on("1000001");
 }
 
-TEST_F(FullDisks, APrimaryIsPromotedAgainWithNoRoomToNoteItsEpoch) {
+TEST_F(FullDisks, APrimaryIsPromotedAgainWithNoRoomToNoteItsTerm) {
   Database program = Database::open(b_.path());
   program.table("rows");
   b_.expect_command({"init", "--lagging", "--key-out", key_}, 0, "is a primary now");

@@ -9,7 +9,7 @@ namespace {
 using namespace std::string_literals;
 using State = ListedHost::State;
 
-// The host a has returned as the primary of epoch 50, which replaced epoch 10.
+// The host a has returned as the primary of term 50, which replaced term 10.
 class HostMachineTest : public testing::Test {
  protected:
   // As often as a roll call needs.
@@ -33,26 +33,26 @@ class HostMachineTest : public testing::Test {
   Time now_ = std::chrono::hours(1);
 };
 
-TEST_F(HostMachineTest, AnAnswerCountsOnlyIfItsCommitsAreThisHostsOrOfAnEpochThatItReplaced) {
-  EXPECT_FALSE(hear_b({.is_sure = true, .epoch = 50, .number = 101}).has_passed_roll_call);
-  EXPECT_FALSE(hear_b({.is_sure = true, .epoch = 30, .number = 5}).has_passed_roll_call);
-  EXPECT_FALSE(hear_b({.leads = true, .is_sure = true, .epoch = 10, .number = 5}).has_passed_roll_call);
-  EXPECT_TRUE(hear_b({.is_sure = true, .epoch = 10, .number = 500}).has_passed_roll_call);
-  EXPECT_TRUE(hear_b({.is_sure = true, .epoch = 50, .number = 100}).has_passed_roll_call);
+TEST_F(HostMachineTest, AnAnswerCountsOnlyIfItsCommitsAreThisHostsOrOfATermThatItReplaced) {
+  EXPECT_FALSE(hear_b({.is_sure = true, .term = 50, .number = 101}).has_passed_roll_call);
+  EXPECT_FALSE(hear_b({.is_sure = true, .term = 30, .number = 5}).has_passed_roll_call);
+  EXPECT_FALSE(hear_b({.leads = true, .is_sure = true, .term = 10, .number = 5}).has_passed_roll_call);
+  EXPECT_TRUE(hear_b({.is_sure = true, .term = 10, .number = 500}).has_passed_roll_call);
+  EXPECT_TRUE(hear_b({.is_sure = true, .term = 50, .number = 100}).has_passed_roll_call);
 }
 
 TEST_F(HostMachineTest, AHostThatHasJustReturnedGivesWayToAPrimaryWhoseClockWasBehind) {
-  EXPECT_FALSE(hear_b({.leads = true, .epoch = 10}).step_down_for);
-  EXPECT_TRUE(hear_b({.leads = true, .epoch = 30}).step_down_for);
-  ASSERT_TRUE(hear_b({.is_sure = true, .epoch = 50}).has_passed_roll_call);
-  EXPECT_FALSE(hear_b({.leads = true, .epoch = 30}).step_down_for);
-  EXPECT_TRUE(hear_b({.epoch = 51}).step_down_for);
+  EXPECT_FALSE(hear_b({.leads = true, .term = 10}).step_down_for);
+  EXPECT_TRUE(hear_b({.leads = true, .term = 30}).step_down_for);
+  ASSERT_TRUE(hear_b({.is_sure = true, .term = 50}).has_passed_roll_call);
+  EXPECT_FALSE(hear_b({.leads = true, .term = 30}).step_down_for);
+  EXPECT_TRUE(hear_b({.term = 51}).step_down_for);
 }
 
-TEST_F(HostMachineTest, APromotionOutranksEveryEpochThatWasHeardWhateverTheClockSays) {
-  (void)hear_b({.leads = true, .epoch = 900});
+TEST_F(HostMachineTest, APromotionOutranksEveryTermThatWasHeardWhateverTheClockSays) {
+  (void)hear_b({.leads = true, .term = 900});
   const HostList list = machine_.promote(state_, 1, true);
-  EXPECT_GT(list.epoch, 900U);
+  EXPECT_GT(list.term, 900U);
   EXPECT_EQ(list.past, (std::vector<uint64_t>{10, 50, 900}));
 }
 
@@ -66,14 +66,14 @@ TEST_F(HostMachineTest, AHostThatWasCalledLostIsAwaitedAgainOnceTheListHasChange
 TEST_F(HostMachineTest, AHostThatSendsItsLastCommitsTakesNoStandbyThatHasLostItsDisk) {
   state_.leads = false;
   state_.is_open = true;
-  (void)hear_b({.is_sure = true, .epoch = 50});
+  (void)hear_b({.is_sure = true, .term = 50});
   EXPECT_FALSE(machine_.admit(state_, "b"));
   (void)hear_b({});
   EXPECT_THROW(machine_.admit(state_, "b"), Refused);
 }
 
 // Every later release must read these bytes.
-TEST(HostList, IsReadAsItWasStoredAndOnlyInItsEpoch) {
+TEST(HostList, IsReadAsItWasStoredAndOnlyInItsTerm) {
   const std::string bytes = "\1\x32\0\0\0\0\0\0\0\3\0\0\0\1\x0A\0\0\0\0\0\0\0\2\0\2\1a\3a:1\4\0\3b:1"s;
   const HostList list{50, 3, {10}, {{"a", "a:1", State::primary}, {"", "b:1", State::lost}}};
   EXPECT_EQ(encode(list, 100), bytes);

@@ -3,7 +3,7 @@
 
 #include "fleet.h"
 #include "host/glance.h"
-#include "host/home.h"
+#include "host/state_directory.h"
 #include "net/tls.h"
 #include "refusals.h"
 
@@ -27,7 +27,7 @@ class LaggingUpgrade : public testing::Test {
   // Its notes get this test's addresses.
   void take_files(const Site& host, const char* state) {
     const fs::path folder = fs::path(host.path()).parent_path();
-    fs::remove_all(host.home());
+    fs::remove_all(host.state_dir());
     host.remove_database();
     for (const auto& file :
          fs::directory_iterator(fs::path(FIXTURES_FOLDER) / "cluster-of-0.7.3" / state / host.name())) {
@@ -35,7 +35,7 @@ class LaggingUpgrade : public testing::Test {
       fs::copy(file, folder / name.insert(name.find("db"), "yard."), fs::copy_options::recursive);
     }
     for (const Site* other : {&a_, &b_, &c_}) {
-      const std::string note = host.home() + "/standby-" + other->name();
+      const std::string note = host.state_dir() + "/standby-" + other->name();
       if (fs::exists(note)) std::ofstream(note) << other->address();
     }
   }
@@ -66,10 +66,10 @@ TEST_F(LaggingUpgrade, TheClusterGoesOnAfterOneFullStopWithOneRecordAndAList) {
   for (Site* host : {&a_, &b_, &c_}) {
     EXPECT_EQ(host->times_logged("copied the database"), 0U);
     for (const char* note : {"has-standbys", "standby-a", "standby-b", "epochs", "followed"})
-      EXPECT_FALSE(fs::exists(fs::path(host->home()) / note)) << note;
+      EXPECT_FALSE(fs::exists(fs::path(host->state_dir()) / note)) << note;
     host->stop();
   }
-  fs::remove_all(a_.home());
+  fs::remove_all(a_.state_dir());
   for (Site* host : {&a_, &c_}) host->start();
   a_.await_status(1, "it waits for b.");
 }
@@ -86,7 +86,7 @@ TEST_F(LaggingUpgrade, AReplacedPrimaryIsNotFreedAndFollowsItsSuccessor) {
 }
 
 TEST_F(LaggingUpgrade, APrimaryWithNoNotesAsksEveryHostThatItMayJoinAndNeedsOne) {
-  fs::remove_all(a_.home());
+  fs::remove_all(a_.state_dir());
   const Words join = std::exchange(a_.relay_options, {});
   a_.start();
   a_.await_status(1, "give its relay --join");
@@ -111,8 +111,8 @@ TEST_F(LaggingUpgrade, AStandbyIsPromotedThoughItsPrimaryNeverMadeAList) {
 // As release 0.7.3 wrote them.
 TEST(OldNotes, AreAllKeptInTheRecord) {
   const wharf::test::TempDir directory;
-  Home home(directory.file("db"));
-  ASSERT_TRUE(home.try_lock());
+  StateDirectory state_dir(directory.file("db"));
+  ASSERT_TRUE(state_dir.try_lock());
   const std::map<std::string, std::string> notes{
       {"host", ""},
       {"etcd", "8c1f\na\na:7420\n/ca file\n\n\nhttp://e1\nhttp://e2\n"},
@@ -123,9 +123,9 @@ TEST(OldNotes, AreAllKeptInTheRecord) {
       {"yield", "5 100 77 6"},
       {"standby-b", "b:7420"},
       {"skips-roll-call", ""}};
-  for (const auto& [name, text] : notes) std::ofstream(home.directory() / name) << text;
-  home.claim_name("a", "a:7420");
-  EXPECT_EQ(std::distance(fs::directory_iterator(home.directory()), {}), 1);
+  for (const auto& [name, text] : notes) std::ofstream(state_dir.directory() / name) << text;
+  state_dir.claim_name("a", "a:7420");
+  EXPECT_EQ(std::distance(fs::directory_iterator(state_dir.directory()), {}), 1);
   // Every later release must read this.
   const std::string text =
       "wharf-host 1\nname a\naddress a:7420\nlist-version 0\nlost-in-version 0\nold-host b b:7420\nold-epoch "
@@ -133,8 +133,8 @@ TEST(OldNotes, AreAllKeptInTheRecord) {
       "old-epoch 8\nyield 5\nyield 100\nyield 77\nyield 6\nseeks-quorum 1\nsuspended-epoch 8\nfounder-epoch "
       "7\n"
       "etcd-database 8c1f\netcd-ca /ca file\netcd-url http://e1\netcd-url http://e2\nend\n";
-  EXPECT_EQ(file_text(home.directory() / "host"), text);
-  EXPECT_TRUE(decode_host_record(text) == home.record().get());
+  EXPECT_EQ(file_text(state_dir.directory() / "host"), text);
+  EXPECT_TRUE(decode_host_record(text) == state_dir.record().get());
   for (size_t size = 0; size < text.size(); ++size)
     EXPECT_THROW(decode_host_record(text.substr(0, size)), Refused);
 }

@@ -8,7 +8,7 @@
 #include <fstream>
 
 #include "etcd_server.h"
-#include "host/home.h"
+#include "host/state_directory.h"
 #include "net/tls.h"
 #include "refusals.h"
 
@@ -68,11 +68,11 @@ TEST_F(LastingFiles, AKeyFileThatCannotBeWrittenDoesNotKeepItsName) {
 }
 
 TEST_F(LastingFiles, ARelaysFolderIsSyncedWithItsNameAndAfterARemoval) {
-  Home home(folder_ + "/yard.db");
-  EXPECT_THAT(synced_by([&] { EXPECT_TRUE(home.try_lock()); }), ElementsAre(folder_));
-  home.claim_name("a", "a:1");
-  std::ofstream(home.directory() / "standby-b") << "b:1";
-  EXPECT_THAT(synced_by([&] { home.claim_name("a", "a:1"); }), ElementsAre(home.directory()));
+  StateDirectory state_dir(folder_ + "/yard.db");
+  EXPECT_THAT(synced_by([&] { EXPECT_TRUE(state_dir.try_lock()); }), ElementsAre(folder_));
+  state_dir.claim_name("a", "a:1");
+  std::ofstream(state_dir.directory() / "standby-b") << "b:1";
+  EXPECT_THAT(synced_by([&] { state_dir.claim_name("a", "a:1"); }), ElementsAre(state_dir.directory()));
 }
 
 // A copy of a mounted disk's image is what a power cut would leave. The journal is written only when a sync asks for it.
@@ -110,21 +110,22 @@ TEST_F(PowerCut, LeavesANewKeyFileWhole) {
 }
 
 TEST_F(PowerCut, LeavesARelaysNewFolder) {
-  expect_to_outlast_cut([] { std::ignore = Home("disk/db").try_lock(); },
-                        [] { return fs::is_directory(Home("left/db").directory()); });
+  expect_to_outlast_cut([] { std::ignore = StateDirectory("disk/db").try_lock(); },
+                        [] { return fs::is_directory(StateDirectory("left/db").directory()); });
 }
 
 TEST_F(PowerCut, BringsBackNoFileThatARelayRemoved) {
   const auto work = [] {
-    Home home("disk/db");
-    std::ignore = home.try_lock();
-    std::ofstream(home.directory() / "standby-b") << "b:1";
+    StateDirectory state_dir("disk/db");
+    std::ignore = state_dir.try_lock();
+    std::ofstream(state_dir.directory() / "standby-b") << "b:1";
     std::ignore = runs("sync -f disk");
-    home.claim_name("a", "a:1");
+    state_dir.claim_name("a", "a:1");
   };
   expect_to_outlast_cut(work, [] {
-    const Home home("left/db");
-    return home.record().get().old_hosts.contains("b") && !fs::exists(home.directory() / "standby-b");
+    const StateDirectory state_dir("left/db");
+    return state_dir.record().get().old_hosts.contains("b") &&
+           !fs::exists(state_dir.directory() / "standby-b");
   });
 }
 

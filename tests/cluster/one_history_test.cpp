@@ -4,8 +4,8 @@
 #include "files/quorum_file.h"
 #include "fleet.h"
 #include "host/glance.h"
-#include "host/home.h"
 #include "host/real_engine.h"
+#include "host/state_directory.h"
 #include "net/tls.h"
 #include "refusals.h"
 
@@ -86,7 +86,7 @@ class OneHistory : public testing::Test {
 };
 
 // That is how a machine that was rolled back with its memory finds its links.
-TEST_F(OneHistory, APrimaryThatLosesALinkBeginsAnEpochAndKeepsItsTickets) {
+TEST_F(OneHistory, APrimaryThatLosesALinkBeginsATermAndKeepsItsTickets) {
   a_.expect_command({"init", "--lagging", "--key-out", key_}, 0, "is a primary now");
   a_.start();
   b_.start();
@@ -271,7 +271,7 @@ TEST_F(OneHistory, OldMarksGiveWayOnlyToFilesFromAfterTheirQuorum) {
   EXPECT_TRUE(glance_at(c_.path()).by_quorum);
 }
 
-TEST_F(OneHistory, MarksWithNoEpochGiveWayToAFirstCopyFromALaggingPrimary) {
+TEST_F(OneHistory, MarksWithNoTermGiveWayToAFirstCopyFromALaggingPrimary) {
   a_.expect_command({"init", "--lagging", "--key-out", key_}, 0, "");
   create_small(c_.path()).table("rows");
   write_outer_marks(platform::File::open(c_.path(), platform::Access::read).value(),
@@ -301,7 +301,7 @@ TEST_F(OneHistory, TheLastMemberCannotLeaveWithAnOldDisk) {
 TEST_F(OneHistory, ARelayThatStartsWaitsForACommandThatHasTakenItsPlace) {
   a_.expect_command({"init", "--lagging", "--key-out", key_}, 0, "");
   {
-    Home command(a_.path());
+    StateDirectory command(a_.path());
     wharf::test::Process holder([&] {
       if (command.try_lock()) std::ofstream(directory_.file("locked")).close();
       pause();
@@ -328,15 +328,15 @@ TEST_F(OneHistory, TheStatusTellsOfAnEtcdThatIsOutOfSpace) {
 
 TEST_F(OneHistory, TheStatusShowsACommitThatIsStoredAndNotKnownToBeConfirmed) {
   init_quorum();
-  const uint64_t epoch = a_.open().role().epoch + 7;
+  const uint64_t term = a_.open().role().epoch + 7;
   uint64_t stored = 0;
   {
-    RealEngine engine(a_.path(), a_.home());
-    stored = engine.begin_epoch(epoch).number;
+    RealEngine engine(a_.path(), a_.state_dir());
+    stored = engine.begin_term(term).number;
     await("a sync", [&] { return engine.durable() == stored; });
   }
   a_.expect_command({"status"}, 1, "at commit " + std::to_string(stored - 1));
-  a_.expect_command({"status"}, 1, concat("stored    epoch ", epoch, ", commit ", stored));
+  a_.expect_command({"status"}, 1, concat("stored    epoch ", term, ", commit ", stored));
 }
 
 TEST_F(OneHistory, APrimaryThatReturnsYieldsToAHostThatMissedItsPromotion) {
@@ -376,7 +376,7 @@ TEST_F(OneHistory, OtherUsersCanNeitherSeeEtcdsPasswordNorLockTheRelaysFolder) {
   a_.await_status(1, "etcd at");
   EXPECT_THAT(a_.command({"status"}).output, Not(HasSubstr("secret")));
   EXPECT_EQ(a_.times_logged("secret"), 0U);
-  for (const std::string& path : {a_.home(), a_.home() + "/host"})
+  for (const std::string& path : {a_.state_dir(), a_.state_dir() + "/host"})
     EXPECT_EQ(fs::status(path).permissions() & (fs::perms::group_read | fs::perms::others_read),
               fs::perms::none);
 }
@@ -417,15 +417,15 @@ TEST_F(OneHistory, APrimaryThatIsPromotedAgainOutranksTheHostThatHadReplacedIt) 
   b_.stop();
   b_.expect_command({"promote", "--accept-loss"}, 0, "");
   a_.expect_command({"promote", "--accept-loss"}, 0, "");
-  const uint64_t epoch = a_.open().role().epoch;
-  ASSERT_GT(epoch, b_.open().role().epoch);
-  c_.await_status(0, "epoch " + std::to_string(epoch));
+  const uint64_t term = a_.open().role().epoch;
+  ASSERT_GT(term, b_.open().role().epoch);
+  c_.await_status(0, "epoch " + std::to_string(term));
   b_.start();
   b_.await_status(1, "role      standby");
   EXPECT_EQ(a_.open().role().role, wharf::Role::primary);
 }
 
-TEST_F(OneHistory, EpochsGoOnRisingAfterLeaveAndInit) {
+TEST_F(OneHistory, TermsGoOnRisingAfterLeaveAndInit) {
   a_.expect_command({"init", "--lagging"}, 0, "");
   a_.expect_command({"promote", "--accept-loss"}, 0, "");
   const uint64_t before = a_.open().role().epoch;
@@ -462,8 +462,8 @@ TEST_F(OneHistory, EveryStatusTellsOfADiskThatTakesNoWritesAndThePrimaryMovesOff
   a_.expect_command({"switch", "--to", "a"}, 0, "");
   await("the probe's name to be taken", [&] {
     std::error_code error;
-    fs::remove(a_.home() + "/probe");
-    return fs::create_directory(a_.home() + "/probe", error);
+    fs::remove(a_.state_dir() + "/probe");
+    return fs::create_directory(a_.state_dir() + "/probe", error);
   });
   b_.await_status(1, "'a' has a disk that takes no writes");
   a_.await_status(1, "role      standby");
@@ -484,7 +484,7 @@ TEST_F(OneHistory, AFirstCopyAndTheRelaysFilesAreNoMoreOpenThanThePrimarysDataba
   start_all("following");
   umask(before);
   EXPECT_EQ(fs::status(b_.path()).permissions(), fs::perms(0640));
-  for (const fs::directory_entry& entry : fs::directory_iterator(a_.home())) {
+  for (const fs::directory_entry& entry : fs::directory_iterator(a_.state_dir())) {
     std::error_code error;  // since a note may be renamed meanwhile
     const fs::perms rights = entry.status(error).permissions();
     EXPECT_TRUE(error || (rights & fs::perms::others_all) == fs::perms::none) << entry;

@@ -41,7 +41,7 @@ class Clients {
       show(point.number, value);
       progress_.acknowledged = point.number;
     }
-    if (read_needs_ && engine_.released_ticket() == engine_.read_ticket()) {
+    if (read_needs_ && engine_.released_read_index() == engine_.read_index()) {
       Checker::read(*std::exchange(read_needs_, std::nullopt), checked_);
       progress_.read = checked_;
     }
@@ -58,7 +58,7 @@ class Clients {
     }
     if (!read_needs_) {
       read_needs_ = ledger_.known;
-      engine_.take_read_ticket();
+      engine_.take_read_index();
     }
     return true;
   }

@@ -83,17 +83,17 @@ TEST(Links, OneToAMachineThatWasReplacedMakesNoMoreRoundTrips) {
   StandIn engine;
   Output output;
   Links links;
-  const auto exchange_pulses = [&](Time now, uint64_t session) {
+  const auto exchange_pulses = [&](Time now, uint64_t run) {
     links.send_pulses({self, settings, engine, output, now}, {});
     const uint64_t beat = std::get<Pulse>(output.messages.back().second).beat;
-    links.receive("b", {.beat = beat, .echo = beat, .stance = {.session = session}}, now);
+    links.receive("b", {.beat = beat, .echo = beat, .stance = {.run = run}}, now);
     return links.last_round_trip("b");
   };
-  links.learn_session("b", 3);
+  links.learn_run("b", 3);
   links.open("b", 0s);
   EXPECT_EQ(exchange_pulses(1s, 0), 1s);
   EXPECT_EQ(exchange_pulses(2s, 4), 2s);
-  links.learn_session("b", 5);
+  links.learn_run("b", 5);
   EXPECT_EQ(exchange_pulses(3s, 4), 2s);
   EXPECT_EQ(exchange_pulses(4s, 0), 2s);
   EXPECT_EQ(exchange_pulses(5s, 5), 5s);
@@ -105,7 +105,7 @@ struct Backlog {
     links.open("b", 0s);
     links.send_pulses(context, {});
     const uint64_t beat = std::get<Pulse>(output.messages.back().second).beat;
-    links.receive("b", {.beat = beat, .echo = beat, .stance = {.session = 1}}, context.now);
+    links.receive("b", {.beat = beat, .echo = beat, .stance = {.run = 1}}, context.now);
     links.trust_until(beat);
     engine.allow_writes(true);
     for (int i = 0; i < 1000; ++i) engine.write(std::string(100, 'v'));
@@ -117,7 +117,7 @@ struct Backlog {
     leader.step(context, links, true);
   }
   void acknowledge(uint64_t round, const Point& matched) {
-    leader.receive(context, "b", {.epoch = 1, .round = round, .matched = matched}, links);
+    leader.receive(context, "b", {.term = 1, .round = round, .matched = matched}, links);
   }
 
   const Name self = "a";
@@ -294,7 +294,7 @@ TEST_F(Protocol, ARestoredPrimaryConfirmsNothingOnAnAcknowledgementThatItRemembe
   EXPECT_EQ(a.commits_acknowledged, acknowledged);
 }
 
-TEST_F(Protocol, ARestoredNodeDoesNotTakeTheOfficeThatItsSessionWonLater) {
+TEST_F(Protocol, ARestoredNodeDoesNotTakeTheOfficeThatItsRunWonLater) {
   const Machine image = b;
   ASSERT_TRUE(commits(a, 5));
   world.edit_record([](Record& record) { record.switch_to("b"); });
@@ -368,7 +368,7 @@ TEST_F(Protocol, AnUnsureOneOfTwoVotersGoesOnOnlyIfTheOperatorVouchesForIt) {
   EXPECT_TRUE(commits(a));
 }
 
-TEST_F(Protocol, ARelayThatWakesKeepsItsSessionByItsSparesLinksAndSoNeedsNoEtcd) {
+TEST_F(Protocol, ARelayThatWakesKeepsItsRunByItsFallbackSendersLinksAndSoNeedsNoEtcd) {
   world.run_for(500ms);
   for (auto& [name, host] : world.hosts) host.reaches_etcd = false;
   a.paused_alone = {"a"};
@@ -432,7 +432,7 @@ TEST_F(Protocol, AHistoryThatHasPartedIsRefusedAndKept) {
     EXPECT_THAT(a.notes, HasSubstr("refused 'c': the histories have parted"));
     EXPECT_THAT(c.notes, HasSubstr("'a' refused this node: the histories have parted"));
     EXPECT_EQ(c.engine.save(), stranger.save());
-    world.edit_record([](Record& record) { ++record.sessions; });  // which ends passing complaints
+    world.edit_record([](Record& record) { ++record.runs; });  // which ends passing complaints
     world.run_for(1s);
     EXPECT_TRUE(c.node.value().status().has_parted);
     EXPECT_THAT(c.node.value().status().trouble, HasSubstr("the histories have parted"));
@@ -482,7 +482,7 @@ TEST_F(Protocol, ImpossibleMessagesCloseTheLinkAndChangeNothing) {
   };
   const auto append = [](uint64_t gap) {
     return [gap](Point last) {
-      return Append{last.epoch, 1, last, {{{last.epoch, last.number + gap, 7}, "x"}}};
+      return Append{last.term, 1, last, {{{last.term, last.number + gap, 7}, "x"}}};
     };
   };
   EXPECT_THAT(refusal_by(b, "a", append(1)), HasSubstr("is damaged"));
@@ -491,7 +491,7 @@ TEST_F(Protocol, ImpossibleMessagesCloseTheLinkAndChangeNothing) {
   EXPECT_THAT(refusal_by(b, "c", append(1)), HasSubstr("two primaries"));
   EXPECT_THAT(refusal_by(a, "b",
                          [](Point last) {
-                           return Ack{last.epoch, 1, last, last.number + 1};
+                           return Ack{last.term, 1, last, last.number + 1};
                          }),
               HasSubstr("not sent"));
   EXPECT_THAT(refusal_by(a, "b", [](Point) { return Pulse{.echo = UINT64_MAX}; }), HasSubstr("never sent"));
@@ -533,33 +533,33 @@ class SmallBatches : public Protocol {
 };
 
 TEST_F(SmallBatches, ASlowLinkCarriesABurstAtItsOwnSpeedWithNoElection) {
-  const uint64_t epoch = world.record().epoch;
+  const uint64_t term = world.record().term;
   world.conditions.network_delay = {};  // so that no message overtakes another
   world.conditions.commit_passage = 2ms;
   EXPECT_TRUE(commits_a_burst_within(6500ms));
-  EXPECT_EQ(world.record().epoch, epoch);
+  EXPECT_EQ(world.record().term, term);
 }
 
 TEST_F(Protocol, ACommitThatFillsTheLinksForAMinuteCausesNoElection) {
-  const uint64_t epoch = world.record().epoch;
+  const uint64_t term = world.record().term;
   world.conditions.network_delay = {};
   world.conditions.commit_passage = 60s;
   const uint64_t acknowledged = a.commits_acknowledged;
   world.write(a);
   world.run_for(61s);
   EXPECT_EQ(a.commits_acknowledged, acknowledged + 1);
-  EXPECT_EQ(world.record().epoch, epoch);
+  EXPECT_EQ(world.record().term, term);
 }
 
-TEST_F(Protocol, AnEpochOpensThoughItsFirstCommitTakesAMinuteToCross) {
+TEST_F(Protocol, ATermOpensThoughItsFirstCommitTakesAMinuteToCross) {
   world.conditions.network_delay = {};
   world.conditions.commit_passage = 60s;
   world.cut_power(a);
   EXPECT_TRUE(elects(62s));
 }
 
-TEST_F(Protocol, TheSpareCarriesCommitsAndFreshReadsWhileItsRelayIsPaused) {
-  const uint64_t epoch = world.record().epoch;
+TEST_F(Protocol, TheFallbackSenderCarriesCommitsAndFreshReadsWhileItsRelayIsPaused) {
+  const uint64_t term = world.record().term;
   world.run_for(500ms);
   a.paused_alone = {"a"};
   for (const Time end = world.now() + 800ms; world.now() < end;) {
@@ -568,10 +568,10 @@ TEST_F(Protocol, TheSpareCarriesCommitsAndFreshReadsWhileItsRelayIsPaused) {
   }
   world.resume(a);
   expect_all_level();
-  EXPECT_EQ(world.record().epoch, epoch);
+  EXPECT_EQ(world.record().term, term);
 }
 
-TEST_F(Protocol, ASpareKeepsInOfficeNeitherARelayThatStaysAwayNorAStalledDisk) {
+TEST_F(Protocol, AFallbackSenderKeepsInOfficeNeitherARelayThatStaysAwayNorAStalledDisk) {
   world.run_for(500ms);
   a.paused_alone = {"a"};
   EXPECT_FALSE(elects(9s));
@@ -586,10 +586,10 @@ TEST_F(Protocol, ASpareKeepsInOfficeNeitherARelayThatStaysAwayNorAStalledDisk) {
   EXPECT_TRUE(elects(1500ms));
 }
 
-TEST_F(Protocol, ASpareDoesNotCountAMachineThatWasReplacedUnderItsName) {
+TEST_F(Protocol, AFallbackSenderDoesNotCountAMachineThatWasReplacedUnderItsName) {
   world.run_for(500ms);
   c.reaches_etcd = false;
-  world.edit_record([](Record& record) { record.members.at("c").session = ++record.sessions; });
+  world.edit_record([](Record& record) { record.peers.at("c").run = ++record.runs; });
   ASSERT_TRUE(world.run_until([&] { return a.node.value().record() == world.record(); }));
   world.run_for(100ms);
   a.paused_alone = {"a"};
@@ -599,30 +599,30 @@ TEST_F(Protocol, ASpareDoesNotCountAMachineThatWasReplacedUnderItsName) {
   EXPECT_FALSE(reads(a));
 }
 
-TEST_F(Protocol, ASpareCallsNoStandbyPartedOnceItsEpochHasEnded) {
+TEST_F(Protocol, AFallbackSenderCallsNoStandbyPartedOnceItsTermHasEnded) {
   world.run_for(500ms);
   a.paused_alone = {"a"};
   ASSERT_TRUE(commits(a));
   Point undone = a.engine.last();
   ++undone.number;
   const auto notes_after_ack_from = [&](const Name& standby) {
-    a.spare.value().receive(standby, Ack{.epoch = undone.epoch, .matched = undone}, a.clock);
-    return a.spare.value().step(a.clock).notes;
+    a.fallback.value().receive(standby, Ack{.term = undone.term, .matched = undone}, a.clock);
+    return a.fallback.value().step(a.clock).notes;
   };
   EXPECT_THAT(notes_after_ack_from("b"), testing::ElementsAre(HasSubstr("refused 'b'")));
   a.engine.allow_writes(false);
   EXPECT_THAT(notes_after_ack_from("c"), testing::IsEmpty());
 }
 
-TEST_F(Protocol, ARelayEndsItsSpareBeforeAVotersNewSessionFollowsIt) {
+TEST_F(Protocol, ARelayEndsItsFallbackSenderBeforeAVotersNewRunFollowsIt) {
   world.run_for(500ms);
-  const uint64_t before = a.engine.spares_ended();
+  const uint64_t before = a.engine.fallbacks_ended();
   world.kill(c);
   world.start(c);
   ASSERT_TRUE(world.run_until([&] { return c.node.value().status().role == Role::standby; }));
-  EXPECT_EQ(a.engine.spares_ended(), before + 1);
+  EXPECT_EQ(a.engine.fallbacks_ended(), before + 1);
   expect_all_level();
-  EXPECT_EQ(a.engine.spares_ended(), before + 1);
+  EXPECT_EQ(a.engine.fallbacks_ended(), before + 1);
 }
 
 TEST(Record, TheOperatorsMistakesAreRefused) {
@@ -662,10 +662,10 @@ TEST(Record, ALogThatEndsBeforeTheLastOpeningNeverWins) {
 // An engine confirms by itself what a sender had confirmed, so it can get ahead of what a new follower has matched.
 TEST(Follower, UndoesNothingThatItsEngineHasConfirmedAndNoLongerKeeps) {
   StandIn primary;
-  primary.begin_epoch(1);
+  primary.begin_term(1);
   primary.allow_writes(true);
   for (const char* value : {"x", "y", "z"}) primary.write(value);
-  const Append all{.epoch = 1, .round = 1, .commits = primary.read_commits(0, SIZE_MAX)};
+  const Append all{.term = 1, .round = 1, .commits = primary.read_commits(0, SIZE_MAX)};
   StandIn standby;
   standby.append(std::span(all.commits).first(3));
   Output output;
@@ -736,7 +736,7 @@ TEST_F(Protocol, ARestoredPrimaryIsNotKeptSureByEtcd) {
   EXPECT_FALSE(elects());
 }
 
-TEST_F(Protocol, AStandbyThatIsBusyForAMinuteKeepsItsSessionAndThatOfTheOtherSurvivor) {
+TEST_F(Protocol, AStandbyThatIsBusyForAMinuteKeepsItsRunAndThatOfTheOtherSurvivor) {
   world.run_for(1s);
   world.cut_power(a);
   c.is_busy = true;
@@ -751,20 +751,20 @@ TEST_F(Protocol, AStandbyThatIsBusyForAMinuteKeepsItsSessionAndThatOfTheOtherSur
 TEST_F(Protocol, APrimaryThatStaysBusyIsReplacedThoughItsLinksAreOpen) {
   world.run_for(1s);
   a.is_busy = true;
-  a.paused_alone = {spare_of("a")};
+  a.paused_alone = {fallback_of("a")};
   ASSERT_TRUE(elects(1s));
   EXPECT_TRUE(commits(*world.primary()));
 }
 
 TEST_F(Protocol, ARelayThatWakesCallsNoElection) {
-  const uint64_t epoch = world.record().epoch;
+  const uint64_t term = world.record().term;
   for (const Time pause : {1500ms, 3000ms, 8000ms}) {
     world.run_for(1s);
     a.paused_alone = {"a"};
     world.run_for(pause);
     world.resume(a);
     expect_all_level();
-    EXPECT_EQ(world.record().epoch, epoch);
+    EXPECT_EQ(world.record().term, term);
   }
 }
 
@@ -799,12 +799,12 @@ TEST_F(Protocol, StandbysThatArePausedInTurnGoOnWhileEtcdIsDown) {
   EXPECT_TRUE(elects(1s));
 }
 
-TEST_F(Protocol, AReportFromBeforeARestoreDoesNotCountOnceItsSessionHasResumed) {
+TEST_F(Protocol, AReportFromBeforeARestoreDoesNotCountOnceItsRunHasResumed) {
   world.run_for(1s);
   const Machine image = b;
   a.deaf_to = c.deaf_to = {"b"};
   a.reaches_etcd = c.reaches_etcd = false;
-  world.edit_record([](Record& record) { record.raise_epoch(); });
+  world.edit_record([](Record& record) { record.raise_term(); });
   ASSERT_TRUE(world.run_until([&] { return world.record().reports.contains("b"); }, 1s));
   b.reaches_etcd = false;
   world.restore(b, image);

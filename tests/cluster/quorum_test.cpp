@@ -199,7 +199,7 @@ TEST_F(Quorum, LosesNothingWhenThePrimaryIsKilledCutOffEmptiedOrMoved) {
   check({&a_, &b_, &c_});
 }
 
-TEST_F(Quorum, OutlastsEtcdsAbsenceALostHomeAndFilesFromBeforeItsFirstElection) {
+TEST_F(Quorum, OutlastsEtcdsAbsenceALostStateDirectoryAndFilesFromBeforeItsFirstElection) {
   namespace fs = std::filesystem;
   a_.expect_command({"init", "--key-out", key_, "--etcd", url()}, 0, "is a primary now");
   const fs::path folder = fs::path(a_.path()).parent_path();
@@ -215,7 +215,7 @@ TEST_F(Quorum, OutlastsEtcdsAbsenceALostHomeAndFilesFromBeforeItsFirstElection) 
 
   c_.kill();
   c_.expect_command({"promote", "--accept-loss"}, 2, "relay must be running");
-  fs::remove_all(c_.home());
+  fs::remove_all(c_.state_dir());
   c_.start();
   await_whole();
 
@@ -230,24 +230,24 @@ TEST_F(Quorum, OutlastsEtcdsAbsenceALostHomeAndFilesFromBeforeItsFirstElection) 
   check({&a_, &b_, &c_});
 }
 
-// Load can keep a spare from being ready in time. Another host is then elected, and has the next try.
-TEST_F(Quorum, ASpareConfirmsCommitsWhileItsRelayIsPausedAndIsReplacedIfKilled) {
+// Load can keep a fallback sender from being ready in time. Another host is then elected, and has the next try.
+TEST_F(Quorum, AFallbackSenderConfirmsCommitsWhileItsRelayIsPausedAndIsReplacedIfKilled) {
   start();
   await("a spare to be killed", [&] {
-    const std::optional<pid_t> spare = await_primary().spare();
-    return spare && kill(*spare, SIGKILL) == 0;
+    const std::optional<pid_t> fallback = await_primary().fallback();
+    return fallback && kill(*fallback, SIGKILL) == 0;
   });
   await("a spare to stand in", [&] {
     std::this_thread::sleep_for(500ms);
     Site& primary = await_primary();
-    const uint64_t epoch = primary.open().role().epoch;
+    const uint64_t term = primary.open().role().epoch;
     primary.signal_relay(SIGSTOP);
     await_progress(&primary);
-    const bool kept_epoch =
-        std::ranges::all_of(hosts_, [&](Site* host) { return host->open().role().epoch == epoch; });
+    const bool kept_term =
+        std::ranges::all_of(hosts_, [&](Site* host) { return host->open().role().epoch == term; });
     primary.signal_relay(SIGCONT);
     await_whole();
-    return kept_epoch;
+    return kept_term;
   });
   check({&a_, &b_, &c_});
 }
@@ -290,19 +290,19 @@ pid_t kill_as_it_spawns(pid_t parent) {
 class Kernels : public Quorum, public testing::WithParamInterface<bool> {};
 INSTANTIATE_TEST_SUITE_P(Quorum, Kernels, testing::Values(true, false));
 
-TEST_P(Kernels, ASpareThatIsPausedAtItsStartKeepsNoNewRelayOut) {
+TEST_P(Kernels, AFallbackSenderThatIsPausedAtItsStartKeepsNoNewRelayOut) {
   if (!GetParam() && (unshare(CLONE_FILES) != 0 ||
                       !wharf::test::filter_calls({SYS_close_range}, SECCOMP_RET_ERRNO | ENOSYS)))
     GTEST_SKIP() << "this needs unshare, and a filter of calls";
   for (Site* host : hosts_) host->relay_options.insert(host->relay_options.end(), {"--failover-after", "3"});
   start();
   Site& primary = await_primary();
-  std::optional<pid_t> spare;
-  await("a spare", [&] { return (spare = primary.spare()).has_value(); });
+  std::optional<pid_t> fallback;
+  await("a spare", [&] { return (fallback = primary.fallback()).has_value(); });
   if (ptrace(PTRACE_SEIZE, primary.relay_id(), nullptr,
              PTRACE_O_TRACECLONE | PTRACE_O_TRACEVFORK | PTRACE_O_EXITKILL) != 0)
     GTEST_SKIP() << "this needs ptrace";
-  kill(spare.value(), SIGKILL);
+  kill(fallback.value(), SIGKILL);
   const pid_t paused = kill_as_it_spawns(primary.relay_id());
   primary.start();
   await_whole();
@@ -387,7 +387,7 @@ TEST_F(OldFiles, AnswerNobodyAtAMembersNameUntilTheyHaveCaughtUp) {
     std::filesystem::copy(directory_.file("other"), a_.path());
     expect_refusal(Errc::incompatible, "another database");
     a_.remove_database();
-    std::filesystem::remove_all(a_.home());
+    std::filesystem::remove_all(a_.state_dir());
     put_back(stage);
     expect_refusal(Errc::busy, "from before that quorum");
     EXPECT_TRUE(Database::open(a_.path(), {.read_only = true, .local_reads = true})
@@ -410,7 +410,7 @@ TEST_F(OldFiles, GiveALocalReaderNoFinalAnswerUntilTheyHaveCaughtUp) {
   for (const char* stage : {"lone", "lagging"}) {
     SCOPED_TRACE(stage);
     take_down();
-    std::filesystem::remove_all(a_.home());
+    std::filesystem::remove_all(a_.state_dir());
     put_back(stage);
     Database reader = Database::open(a_.path(), {.read_only = true, .timeout = 500ms, .local_reads = true});
     const auto is_refused = testing::ThrowsMessage<Error>(HasSubstr("from before that quorum"));

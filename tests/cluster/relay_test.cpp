@@ -54,13 +54,13 @@ TEST(Relay, ALoopThatIsHeldUpForLongerThanALinksTimeoutKeepsItsLinks) {
     server.start();
   }
   cluster.await_progress(all());
-  const uint64_t sessions = cluster.etcd().read().record.sessions;
+  const uint64_t runs = cluster.etcd().read().record.runs;
   Server& held = cluster.servers.at(*all_but(cluster.await_primary()).begin());
   held.progress->is_held = true;
   std::this_thread::sleep_for(link_timeout + std::chrono::seconds(1));
   held.progress->is_held = false;
   cluster.await_progress(all());
-  EXPECT_EQ(cluster.etcd().read().record.sessions, sessions);
+  EXPECT_EQ(cluster.etcd().read().record.runs, runs);
 }
 
 TEST(Relay, CommitsAndFreshReadsNeedNoEtcdAndEverythingSurvivesAnOutage) {
@@ -94,7 +94,7 @@ TEST(Relay, ThePrimaryIsReplacedByANewMember) {
   rest.insert("d");
   cluster.await_voters(rest);
   cluster.await("it to leave", [&] { return cluster.servers.at(leaver).has_logged("is not a member"); });
-  EXPECT_EQ(cluster.etcd().read().record.members.size(), 3U);
+  EXPECT_EQ(cluster.etcd().read().record.peers.size(), 3U);
 }
 
 TEST(Relay, AWrongKeyGetsNothingAndStrangersKeepNobodyOut) {
@@ -121,11 +121,10 @@ TEST(Relay, AWrongKeyGetsNothingAndStrangersKeepNobodyOut) {
 
 TEST(Relay, TwoMachinesWithOneNameGiveNoWrongAnswer) {
   Processes cluster;
-  const uint64_t sessions = cluster.etcd().read().record.sessions;
+  const uint64_t runs = cluster.etcd().read().record.runs;
   Server& twin = cluster.add_twin("a");
   twin.start();
-  cluster.await("each to oust the other",
-                [&] { return cluster.etcd().read().record.sessions >= sessions + 4; });
+  cluster.await("each to oust the other", [&] { return cluster.etcd().read().record.runs >= runs + 4; });
   twin.kill();
   cluster.await_progress(all());
   EXPECT_EQ(cluster.etcd().read().record.voters, all());
@@ -156,13 +155,13 @@ TEST_P(Replaced, AMachineThatReachesItsPeersButNotEtcdDoesNotStarveItsSuccessor)
   gateway.kill();
   cluster.etcd().update([&](Record& record) { record.move(name, successor.options.listen, Duty::vote); });
   successor.start();
-  Names members = all_but(name);
-  members.insert("twin of " + name);
-  cluster.await_progress(members);
+  Names peers = all_but(name);
+  peers.insert("twin of " + name);
+  cluster.await_progress(peers);
   if (name == "a")
     cluster.await("a refusal",
                   [&] { return cluster.servers.at(name).has_logged("already has the name 'a'"); });
-  cluster.await_progress(members);
+  cluster.await_progress(peers);
 }
 
 TEST(Relay, BadSettingsAreRefused) {

@@ -11,17 +11,17 @@ void require(bool condition, const char* otherwise) {
   if (!condition) throw Violation(otherwise);
 }
 
-Point point_after(const Point& parent, uint64_t epoch, const std::string& value) {
-  uint64_t digest = wharf::test::mix(parent.digest, epoch);
+Point point_after(const Point& parent, uint64_t term, const std::string& value) {
+  uint64_t digest = wharf::test::mix(parent.digest, term);
   for (const char letter : value) digest = wharf::test::mix(digest, static_cast<unsigned char>(letter));
-  return {epoch, parent.number + 1, digest};
+  return {term, parent.number + 1, digest};
 }
 
 }  // namespace
 
 Holds StandIn::holds(const Point& point) const {
   if (point.number > log_.size()) return Holds::no;
-  if (point.number < kept_) return point_at(point.number).epoch == point.epoch ? Holds::by_epoch : Holds::no;
+  if (point.number < kept_) return point_at(point.number).term == point.term ? Holds::by_term : Holds::no;
   return point_at(point.number) == point ? Holds::yes : Holds::no;
 }
 
@@ -40,7 +40,7 @@ void StandIn::append(std::span<const Commit> commits) {
   require(!writes_allowed_, "a primary took another's commits");
   Point parent = last();
   for (const Commit& commit : commits) {
-    parent = point_after(parent, commit.point.epoch, commit.bytes);
+    parent = point_after(parent, commit.point.term, commit.bytes);
     if (parent != commit.point) throw Refused(to_string(commit.point) + " is damaged");
   }
   log_.insert(log_.end(), commits.begin(), commits.end());
@@ -58,9 +58,9 @@ void StandIn::confirm(uint64_t number) {
   confirmed_ = std::max(confirmed_, number);
 }
 
-Point StandIn::begin_epoch(uint64_t epoch) {
+Point StandIn::begin_term(uint64_t term) {
   require(!writes_allowed_, "an epoch began among the commits of another");
-  return order(epoch, "epoch" + std::to_string(epoch));
+  return order(term, "epoch" + std::to_string(term));
 }
 
 std::optional<CopyPart> StandIn::read_copy(const Name& standby, const CopyWish& wish, size_t bytes_max) {
@@ -96,14 +96,14 @@ void StandIn::write_copy(const CopyPart& part) {
   on_sync();
 }
 
-void StandIn::release_reads(uint64_t ticket) {
-  require(ticket <= read_ticket_, "a read was released before it began");
-  released_ticket_ = std::max(released_ticket_, ticket);
+void StandIn::release_reads(uint64_t read_index) {
+  require(read_index <= read_index_, "a read was released before it began");
+  released_read_index_ = std::max(released_read_index_, read_index);
 }
 
 Point StandIn::write(const std::string& value) {
   require(writes_allowed_, "a standby was written to");
-  return order(last().epoch, value);
+  return order(last().term, value);
 }
 
 void StandIn::sync_to(uint64_t number) {
@@ -145,22 +145,22 @@ StandIn StandIn::load(const std::string& text) {
   StandIn engine;
   std::istringstream words(text);
   words >> engine.kept_ >> engine.durably_confirmed_;
-  uint64_t epoch = 0;
-  for (std::string value; words >> epoch >> value;) engine.order(epoch, value);
+  uint64_t term = 0;
+  for (std::string value; words >> term >> value;) engine.order(term, value);
   engine.confirmed_ = engine.durably_confirmed_;
   engine.durable_ = engine.log_.size();
   return engine;
 }
 
-Point StandIn::order(uint64_t epoch, const std::string& value) {
-  log_.push_back({point_after(last(), epoch, value), value});
+Point StandIn::order(uint64_t term, const std::string& value) {
+  log_.push_back({point_after(last(), term, value), value});
   return last();
 }
 
 std::string StandIn::text_of(uint64_t commits) const {
   std::string text;
   for (const Commit& commit : std::span(log_).first(commits))
-    text.append(std::to_string(commit.point.epoch)).append(" ").append(commit.bytes).append("\n");
+    text.append(std::to_string(commit.point.term)).append(" ").append(commit.bytes).append("\n");
   return text;
 }
 

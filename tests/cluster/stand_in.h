@@ -23,23 +23,23 @@ class StandIn final : public Engine {
   void append(std::span<const Commit> commits) override;
   void undo_to(uint64_t number) override;
   void confirm(uint64_t number) override;
-  Point begin_epoch(uint64_t epoch) override;
+  Point begin_term(uint64_t term) override;
   void allow_writes(bool allowed) override { writes_allowed_ = allowed; }
   bool allows_writes() const override { return writes_allowed_; }
   bool takes_writes() const override { return writes_allowed_; }
-  void end_spare() override { ++spares_ended_; }
-  uint64_t spares_ended() const { return spares_ended_; }
+  void end_fallback() override { ++fallbacks_ended_; }
+  uint64_t fallbacks_ended() const { return fallbacks_ended_; }
   std::optional<CopyPart> read_copy(const Name& standby, const CopyWish& wish, size_t bytes_max) override;
   std::optional<CopyPart> read_copy_ahead(const Name& standby) override;
   CopyWish copy_wish() const override { return {{incoming_.point, incoming_.bytes.size()}}; }
   void write_copy(const CopyPart& part) override;
-  uint64_t read_ticket() const override { return read_ticket_; }
-  void release_reads(uint64_t ticket) override;
+  uint64_t read_index() const override { return read_index_; }
+  void release_reads(uint64_t read_index) override;
 
-  // For workers. A value is one word, and the first commit of epoch 7 has the value "epoch7".
+  // For workers. A value is one word, and the first commit of term 7 has the value "epoch7".
   Point write(const std::string& value);
-  uint64_t take_read_ticket() { return ++read_ticket_; }
-  uint64_t released_ticket() const { return released_ticket_; }
+  uint64_t take_read_index() { return ++read_index_; }
+  uint64_t released_read_index() const { return released_read_index_; }
   const std::string& value_of(uint64_t number) const { return log_.at(number - 1).bytes; }
 
   // For the disk.
@@ -55,7 +55,7 @@ class StandIn final : public Engine {
 
  private:
   Point point_at(uint64_t number) const { return number == 0 ? Point() : log_.at(number - 1).point; }
-  Point order(uint64_t epoch, const std::string& value);
+  Point order(uint64_t term, const std::string& value);
   std::string text_of(uint64_t commits) const;
 
   std::vector<Commit> log_;  // from commit 1; those up to kept_ stand for the main file
@@ -69,9 +69,9 @@ class StandIn final : public Engine {
   Commit outgoing_;  // a copy's point and bytes
   Commit incoming_;
   std::map<Name, CopyPart> last_parts_;
-  uint64_t spares_ended_ = 0;
-  uint64_t read_ticket_ = 0;
-  uint64_t released_ticket_ = 0;
+  uint64_t fallbacks_ended_ = 0;
+  uint64_t read_index_ = 0;
+  uint64_t released_read_index_ = 0;
 };
 
 }  // namespace wharf::cluster::test

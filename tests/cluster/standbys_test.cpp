@@ -15,7 +15,7 @@
 #include "replica/copy_sender.h"
 #include "support/child.h"
 #include "support/failing_writes.h"
-#include "support/pager_of.h"
+#include "support/handle_of.h"
 #include "wharf/operations.h"
 
 namespace wharf::cluster::test {
@@ -158,8 +158,9 @@ TEST_F(Standbys, CatchUpFromTheKeptLogAfterManyResetsAndARestartOfEverything) {
 TEST_F(Standbys, OneBehindTheKeptLogIsCopiedAgainUnderItsReaders) {
   keep_little_log();
   start_and_await({&b_});
-  await("a landmark",
-        [&] { return fs::exists(a_.home() + "/landmarks") && !fs::is_empty(a_.home() + "/landmarks"); });
+  await("a landmark", [&] {
+    return fs::exists(a_.state_dir() + "/landmarks") && !fs::is_empty(a_.state_dir() + "/landmarks");
+  });
   Database standby = b_.open();
   Snapshot held = standby.snapshot();
   const size_t state = workload_.state_of(held);
@@ -184,14 +185,15 @@ TEST_F(Standbys, AnInstallationThatWasCutShortIsFinishedFromItsSpoolOrElseByAnot
     workload_.write(primary_, 20);
     {
       Database standby = b_.open();
-      replica::Replica source(pager_of(primary_));
-      replica::Replica target(pager_of(standby));
+      replica::Replica source(handle_of(primary_));
+      replica::Replica target(handle_of(standby));
       const replica::CopyPoint own{target.confirmed(), standby.snapshot(Freshness::local()).point().epoch};
-      replica::CopySender sender(pager_of(primary_), source);
+      replica::CopySender sender(handle_of(primary_), source);
       if (keeps_spool)
-        replica::CopyReceiver(b_.home(), &pager_of(standby), own).take(0, sender.read(0, {}, 1 << 24).bytes);
+        replica::CopyReceiver(b_.state_dir(), &handle_of(standby), own)
+            .take(0, sender.read(0, {}, 1 << 24).bytes);
       target.begin_copy();
-      const std::string rubbish(pager_of(standby).body_bytes(), 'x');
+      const std::string rubbish(handle_of(standby).body_bytes(), 'x');
       target.put_pages(std::array{replica::PageBody{first_user_page, rubbish}});
     }
     EXPECT_EQ(
@@ -203,7 +205,7 @@ TEST_F(Standbys, AnInstallationThatWasCutShortIsFinishedFromItsSpoolOrElseByAnot
     }
     b_.start();
     workload_.await_newest(b_);
-    await("the spool to go", [&] { return !fs::exists(b_.home() + "/spool"); });
+    await("the spool to go", [&] { return !fs::exists(b_.state_dir() + "/spool"); });
   }
 }
 
@@ -218,7 +220,7 @@ TEST_F(Standbys, AFirstCopyGoesOnAfterBothRelaysAreKilled) {
   for (int parts = 0; parts < 2; ++parts) {
     a_.start();
     b_.start();
-    await("a part to be noted", [&] { return fs::exists(b_.home() + "/progress"); });
+    await("a part to be noted", [&] { return fs::exists(b_.state_dir() + "/progress"); });
     b_.await_status(1, "copying");
     for (Site* host : {&a_, &b_}) host->kill();
     workload_.write(primary_, 5);
@@ -231,10 +233,10 @@ TEST_F(Standbys, AFirstCopyGoesOnAfterBothRelaysAreKilled) {
 
 TEST_F(Standbys, ACopyThatWasWholeButNotInstalledIsFinishedThoughThePrimaryIsIdle) {
   {
-    replica::Replica source(pager_of(primary_));
-    fs::create_directory(b_.home());
-    replica::CopyReceiver(b_.home(), nullptr, {})
-        .take(0, replica::CopySender(pager_of(primary_), source).read(0, {}, 1 << 24).bytes);
+    replica::Replica source(handle_of(primary_));
+    fs::create_directory(b_.state_dir());
+    replica::CopyReceiver(b_.state_dir(), nullptr, {})
+        .take(0, replica::CopySender(handle_of(primary_), source).read(0, {}, 1 << 24).bytes);
   }
   start_and_await({&b_});
 }
@@ -395,7 +397,7 @@ class ReturningPrimary : public Standbys {
     start_and_await({&b_, &c_});
     await("each to be listed under its address in --join", [&] {
       return std::ranges::all_of(std::array{&a_, &b_, &c_}, [&](const Site* host) {
-        const auto list = decode_host_list(host_list_at(host->path()), glance_at(host->path()).epoch);
+        const auto list = decode_host_list(host_list_at(host->path()), glance_at(host->path()).term);
         const auto is_settled = [](const ListedHost& each) {
           return each.state != ListedHost::State::joining && each.address.starts_with("localhost");
         };
@@ -411,7 +413,7 @@ class ReturningPrimary : public Standbys {
   // But for its log.
   static void empty(const Site& host) {
     host.remove_database();
-    fs::remove_all(host.home());
+    fs::remove_all(host.state_dir());
   }
   static void copy_files(const fs::path& from, const fs::path& to) {
     fs::create_directories(to / ".yard.db-relay");
@@ -489,7 +491,7 @@ TEST_F(ReturningPrimary, IsHeldWhereverItsFilesAreMovedAndKnowsWhomToAsk) {
   b_.expect_command({"promote", "--accept-loss"}, 0, "is the primary now");
   Site moved("a", key_);
   copy_files(folder_of(a_), folder_of(moved));
-  fs::remove_all(moved.home());
+  fs::remove_all(moved.state_dir());
   expect_held(moved);
   moved.start();
   c_.start();
@@ -502,7 +504,7 @@ TEST_F(ReturningPrimary, IsHeldWhereverItsFilesAreMovedAndKnowsWhomToAsk) {
 TEST_F(ReturningPrimary, ListsAStandbyThoughItCanWriteNoRecord) {
   primary_ = a_.open();
   a_.expect_command({"promote", "--accept-loss"}, 0, "is the primary already");
-  fs::create_directories(fs::path(a_.home()) / "host-new" / "in the way");
+  fs::create_directories(fs::path(a_.state_dir()) / "host-new" / "in the way");
   Site d("d", key_);
   d.relay_options = {"--join", a_.address()};
   a_.start();
@@ -517,7 +519,7 @@ TEST_F(ReturningPrimary, ListsAStandbyThoughItCanWriteNoRecord) {
 }
 
 TEST_F(ReturningPrimary, NoStandbyIsPromotedThatCannotRecordIt) {
-  fs::create_directories(fs::path(b_.home()) / "host-new" / "in the way");
+  fs::create_directories(fs::path(b_.state_dir()) / "host-new" / "in the way");
   b_.expect_command({"promote", "--accept-loss"}, 2, "cannot create");
   EXPECT_FALSE(glance_at(b_.path()).confirms_alone);
 }
@@ -616,7 +618,7 @@ TEST_F(ReturningPrimary, WaitsForAnUnlistedAddressThatItMayJoinUntilThatIsRemove
   a_.expect_command({"remove", retired.address()}, 0, "forgotten");
   a_.await_status(0, "c at");
   a_.stop();
-  fs::remove_all(a_.home());
+  fs::remove_all(a_.state_dir());
   a_.start();
   EXPECT_EQ(error_of_a_write(a_), std::nullopt);
 }
@@ -669,7 +671,7 @@ TEST_F(Standbys, MistakesAreRefusedWithTheirCauses) {
   other.kill();
 
   other.relay_options = {"--join", a_.address()};
-  fs::remove_all(other.home());  // beside which no database is created
+  fs::remove_all(other.state_dir());  // beside which no database is created
   Database stranger = create_small(other.path());
   Workload own(3);
   own.write(stranger, 3);
@@ -697,22 +699,22 @@ class Copy : public testing::Test {
  protected:
   Copy() {
     workload_.write(original_, 60);
-    replica_.begin_epoch(1, replica::Confirming::alone);
+    replica_.begin_term(1, replica::Confirming::alone);
   }
 
-  Pager& pager() { return pager_of(original_); }
+  Handle& handle() { return handle_of(original_); }
 
   wharf::test::TempDir directory_;
-  wharf::test::TempDir home_;
+  wharf::test::TempDir state_dir_;
   Database original_ = create_small(directory_.file("original"));
-  replica::Replica replica_{pager()};
+  replica::Replica replica_{handle()};
   Workload workload_{4};
 };
 
 TEST_F(Copy, GoesOnFromNewSnapshotsAndSendsNoPageThatItNeedNot) {
   wharf::test::Random random(5);
   for (int round = 0; round < 4; ++round) {
-    replica::CopyReceiver receiver(home_.path(), nullptr, {});
+    replica::CopyReceiver receiver(state_dir_.path(), nullptr, {});
     std::map<CommitNumber, LogPosition> positions;
     uint64_t bytes = 0;
     int passes = 0;
@@ -722,7 +724,7 @@ TEST_F(Copy, GoesOnFromNewSnapshotsAndSendsNoPageThatItNeedNot) {
       std::unique_ptr<replica::CopySender> sender;
       do {  // a handle tidies up after large work by itself
         sent = original_.snapshot().point();
-        sender = std::make_unique<replica::CopySender>(pager(), replica_);
+        sender = std::make_unique<replica::CopySender>(handle(), replica_);
       } while (sent != original_.snapshot().point());
       positions[sender->source().point.place.number] = sender->source().position;
       replica::CopySince since{.staged_end = static_cast<PageId>(receiver.basis().staged_end)};
@@ -737,21 +739,21 @@ TEST_F(Copy, GoesOnFromNewSnapshotsAndSendsNoPageThatItNeedNot) {
     EXPECT_GT(passes, 3);
     EXPECT_LT(bytes, uint64_t{2} * receiver.source().page_count * receiver.source().page_bytes);
     const std::string path = directory_.file("copy" + std::to_string(round));
-    replica::CopyReceiver(home_.path(), nullptr, {}).install_as(path, replica::Confirming::alone);
+    replica::CopyReceiver(state_dir_.path(), nullptr, {}).install_as(path, replica::Confirming::alone);
     Database copy = Database::open(path);
     Snapshot snapshot = copy.snapshot(Freshness::local());
     EXPECT_EQ(workload_.state_of(snapshot), workload_.newest());
     EXPECT_EQ(snapshot.point(), sent);
     EXPECT_TRUE(check(copy).damage.empty());
-    EXPECT_TRUE(fs::is_empty(home_.path()));
+    EXPECT_TRUE(fs::is_empty(state_dir_.path()));
   }
 }
 
 TEST_F(Copy, ADamagedPartIsRefusedAndAnotherFileIsNeverReplaced) {
-  replica::CopySender sender(pager(), replica_);
+  replica::CopySender sender(handle(), replica_);
   const std::string whole = sender.read(0, {}, 1 << 24).bytes;
   const auto error_of_taking = [&](PageId first, const std::string& part) {
-    return error_of([&] { replica::CopyReceiver(home_.path(), nullptr, {}).take(first, part); });
+    return error_of([&] { replica::CopyReceiver(state_dir_.path(), nullptr, {}).take(first, part); });
   };
   std::string flipped = whole;
   flipped[whole.size() - 100] ^= 1;
@@ -763,7 +765,7 @@ TEST_F(Copy, ADamagedPartIsRefusedAndAnotherFileIsNeverReplaced) {
 
   EXPECT_EQ(error_of_taking(0, whole), std::nullopt);
   std::ofstream(directory_.file("taken")) << "another's";
-  replica::CopyReceiver receiver(home_.path(), nullptr, {});
+  replica::CopyReceiver receiver(state_dir_.path(), nullptr, {});
   EXPECT_EQ(error_of([&] { receiver.install_as(directory_.file("taken"), replica::Confirming::alone); }),
             Errc::invalid_argument);
   EXPECT_EQ(fs::file_size(directory_.file("taken")), 9U);

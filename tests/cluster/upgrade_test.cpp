@@ -58,8 +58,8 @@ TEST(Upgrade, TheFirstChangeTakesInTheRemovedHostsAndShutsOldRelaysOutOfTheRecor
   EXPECT_EQ(expected.opened, (Point{9, 6, 77}));
   EXPECT_THAT(post(server, "range", "/wharf/yard"), HasSubstr(to_base64(old_record)));
 
-  etcd.update([](Record& record) { record.begin_session("b"); });
-  expected.begin_session("b");
+  etcd.update([](Record& record) { record.begin_run("b"); });
+  expected.begin_run("b");
   EXPECT_TRUE(etcd.read().record == expected);
   EXPECT_THAT(encode_record(expected), Not(HasSubstr(R"("format":1)")));  // which is all that they read
   EXPECT_THAT(post(server, "range", "/wharf/yard"), HasSubstr(to_base64(encode_record(expected))));

@@ -9,7 +9,7 @@ namespace wharf::test {
 using namespace std::chrono_literals;
 
 inline const diag::Recorder& recorder_of(const Database& database) {
-  return Database::State::engine_behind(database).pager().diag();
+  return Database::State::engine_behind(database).handle().diag();
 }
 
 inline std::chrono::nanoseconds time_in(const CommitWaits& waits, const std::string& phase) {

@@ -39,8 +39,8 @@ TEST_F(TableSizes, CountARowOnceWhileALargeTransactionReplacesIt) {
   load(numbered_rows(2000, 100));
   TableSize meanwhile;
   at_step("txn.published", [&] {
-    Pager& pager = Database::State::engine_behind(db()).pager();
-    pager.lane()->committer().await_durable(pager.ordered(), pager.deadline());
+    Handle& handle = Database::State::engine_behind(db()).handle();
+    handle.lane()->committer().await_durable(handle.ordered(), handle.deadline());
     meanwhile = table_sizes(db()).at(0);
   });
   db().update([&](Transaction& transaction) { put_all(transaction, table_, numbered_rows(3000, 100, 1)); });

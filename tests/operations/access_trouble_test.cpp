@@ -8,9 +8,9 @@
 #include "api/state.h"
 #include "checkpoint/load.h"
 #include "feed/settings.h"
+#include "handle/handle.h"
 #include "operations/bad_sector.h"
 #include "operations/fixture.h"
-#include "pager/pager.h"
 #include "wharf/feed.h"
 
 namespace wharf::test {
@@ -155,7 +155,7 @@ TEST_F(Mounts, CheckpointsKeepThePaceThatASmallDiskAllows) {
     ASSERT_EQ(mount("tmpfs", dir_.path().c_str(), "tmpfs", 0, "size=8m"), 0);
     Database database = Database::open(path_, {.geometry = {.segment_bytes = segment_bytes}});
     put_rows(database, "t", expected_["t"]);
-    const Load load = current_load(Database::State::engine_behind(database).pager().log());
+    const Load load = current_load(Database::State::engine_behind(database).handle().log());
     EXPECT_GE(load.cap, segment_bytes);
     EXPECT_LT(log_copies * load.cap, 8 << 20);
     EXPECT_LE(2 * load.window, load.cap);
@@ -299,8 +299,8 @@ TEST_F(NoRoom, AFeedThatFilledTheDiskStillExpires) {
       }
     }
     // A change of the limits through the API would itself try to trim.
-    Pager& pager = Database::State::engine_behind(database).pager();
-    txn::Chunker(pager).commit(*pager.lane(), [](txn::Chunk& pages) {
+    Handle& handle = Database::State::engine_behind(database).handle();
+    txn::Chunker(handle).commit(*handle.lane(), [](txn::Chunk& pages) {
       feed::Settings settings = feed::Settings::read(pages);
       settings.keep_milliseconds = 1;
       settings.write(pages);

@@ -1,12 +1,12 @@
 // Backups that must not be taken for each other's, and files that a backup must not replace.
 #include "operations/fixture.h"
-#include "ops/backup_format.h"
-#include "ops/page_copier.h"
+#include "ops/backup/backup_format.h"
+#include "ops/backup/page_copier.h"
 #include "ops/page_runs.h"
 #include "replica/copy_receiver.h"
 #include "replica/copy_sender.h"
 #include "replica/replica.h"
-#include "support/pager_of.h"
+#include "support/handle_of.h"
 #include "support/roll_call.h"
 #include "wharf/feed.h"
 
@@ -82,7 +82,7 @@ TEST_F(BackupOrder, SuchAChainOfRelease06RestoresWholeAndOnlyInOrder) {
 }
 
 // The hosts of a cluster have the same commits at different positions.
-TEST_F(BackupOrder, AnOlderBackupWithAHigherPositionDoesNotTakeASpareBack) {
+TEST_F(BackupOrder, AnOlderBackupWithAHigherPositionDoesNotTakeARestoredCopyBack) {
   set_day("db", "monday");
   const BackupInfo monday = back_up("db", "monday");
   back_up("db", "increment", {.since = monday.position});
@@ -106,15 +106,15 @@ TEST_F(BackupOrder, AnIncrementOnAnotherHostsBackupFromBeforeTheClusterHasEveryC
   {
     const Database a = open("a");
     Database b = open("b");
-    replica::Replica a_relay(pager_of(a)), b_relay(pager_of(b));
+    replica::Replica a_relay(handle_of(a)), b_relay(handle_of(b));
     b_relay.allow_writes(false);
-    a_relay.begin_epoch(1, Confirming::alone);
+    a_relay.begin_term(1, Confirming::alone);
     const TempDir home;
-    replica::CopyReceiver receiver(home.path(), &pager_of(b),
+    replica::CopyReceiver receiver(home.path(), &handle_of(b),
                                    {b_relay.confirmed(), b.snapshot().point().epoch});
-    receiver.take(0, replica::CopySender(pager_of(a), a_relay).read(0, {}, 1 << 24).bytes);
+    receiver.take(0, replica::CopySender(handle_of(a), a_relay).read(0, {}, 1 << 24).bytes);
     receiver.install_into(b_relay);
-    b_relay.begin_epoch(2, Confirming::alone);
+    b_relay.begin_term(2, Confirming::alone);
     put_rows(b, "t", {{"day", "new"}});
     b_relay.leave();
   }
@@ -123,9 +123,9 @@ TEST_F(BackupOrder, AnIncrementOnAnotherHostsBackupFromBeforeTheClusterHasEveryC
   EXPECT_EQ(day_in("restored"), "new");
 
   const Database b = open("b");
-  const Pager::LanePtr lane = pager_of(b).lane();
+  const Handle::LanePtr lane = handle_of(b).lane();
   const LogPosition now = lane->pin(Start::durable);
-  EXPECT_LE(History(pager_of(b).log().region(), *lane).find(full.point).latest, now);
+  EXPECT_LE(History(handle_of(b).log().region(), *lane).find(full.point).latest, now);
 }
 
 TEST_F(BackupOrder, AChainGoesOnAfterATimeInAClusterButNotFromAnOlderCopy) {
@@ -142,8 +142,8 @@ TEST_F(BackupOrder, AChainGoesOnAfterATimeInAClusterButNotFromAnOlderCopy) {
   }
   for (const std::string name : {"a", "older"}) {
     const Database database = open(name);
-    replica::Replica relay(pager_of(database));
-    relay.begin_epoch(1, replica::Confirming::alone);
+    replica::Replica relay(handle_of(database));
+    relay.begin_term(1, replica::Confirming::alone);
     relay.leave();
   }
   for (const std::string name : {"a", "older"}) set_day(name, "alone again");
@@ -155,11 +155,11 @@ TEST_F(BackupOrder, AChainGoesOnAfterATimeInAClusterButNotFromAnOlderCopy) {
   EXPECT_EQ(day_in("spare"), "alone again");
 }
 
-TEST_F(BackupOrder, AHostsIncrementOfEveryPageReplacesASpareOnlyIfItHasItsCommits) {
+TEST_F(BackupOrder, AHostsIncrementOfEveryPageReplacesARestoredCopyOnlyIfItHasItsCommits) {
   set_day("a", "lone");
   {
     const Database a = open("a");
-    replica::Replica(pager_of(a)).begin_epoch(1, replica::Confirming::alone);
+    replica::Replica(handle_of(a)).begin_term(1, replica::Confirming::alone);
   }
   fs::copy_file(file("a"), file("b"));
   set_day("a", "paid");
@@ -219,13 +219,13 @@ TEST_F(BackupOrder, AnotherHostsIncrementReplacesNoLinkOfItsChain) {
     since = back_up("a", day, {.since = since}).next_since;
   }
   Database b = open("b");
-  replica::Replica relay(pager_of(b));
-  relay.begin_epoch(1, replica::Confirming::alone);
+  replica::Replica relay(handle_of(b));
+  relay.begin_term(1, replica::Confirming::alone);
   EXPECT_THAT([&] { backup(b, file("tuesday"), {.since = since}); },
               FailsWith(Errc::invalid_argument, "builds on"));
 }
 
-TEST_F(BackupOrder, ASpareTakesIncrementsAfterACheckpoint) {
+TEST_F(BackupOrder, ARestoredCopyTakesIncrementsAfterACheckpoint) {
   Database database = open("db");
   enable_feed(database, {},
               {.keep_age = std::chrono::milliseconds(1), .keep_bytes = {}});  // which leaves cleanup to do
@@ -240,7 +240,7 @@ TEST_F(BackupOrder, ASpareTakesIncrementsAfterACheckpoint) {
   EXPECT_EQ(day_in("spare"), "tuesday");
 }
 
-TEST_F(BackupOrder, ASpareEndsOnlyWithACommit) {
+TEST_F(BackupOrder, ARestoredCopyEndsOnlyWithACommit) {
   set_day("db", "monday");
   const uint64_t since = back_up("db", "monday").next_since;
   set_day("db", "tuesday");
@@ -327,7 +327,7 @@ TEST_F(BackupOrder, ABackupThatAllowsDamageAndLosesNoPageHoldsNoErasedValue) {
   database.update([](Transaction& txn) {
     for (uint64_t row = 0; row < 60; row += 5) txn.erase(txn.create_table("t"), key_of(row));
   });
-  const Pager::LanePtr lane = pager_of(database).lane();
+  const Handle::LanePtr lane = handle_of(database).lane();
   lane->pin(Start::durable);
   for (const int count : {1, 3}) {
     for (int first = 0;; ++first) {

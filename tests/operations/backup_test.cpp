@@ -4,8 +4,8 @@
 #include <random>
 
 #include "base/fail.h"
+#include "handle/handle.h"
 #include "operations/fixture.h"
-#include "pager/pager.h"
 #include "tree/cursor.h"
 #include "tree/tables.h"
 
@@ -151,8 +151,8 @@ TEST_F(Backup, AnIncrementDoesNotTakeACopyOfALeafInAValueForALeaf) {
   put(key_of(2000), std::string(100, '#'));
   db().update([&](Transaction& transaction) { transaction.erase(table_, key_of(2000)); });
   const uint64_t since = back_up("full").next_since;
-  Pager pager(path(), options_);
-  const Pager::LanePtr lane = pager.lane();
+  Handle handle(path(), options_);
+  const Handle::LanePtr lane = handle.lane();
   lane->pin(Start::durable);
   const PageRef leaf = tree::find(*lane, tree::find_table(*lane, table_.id).value().root, key_of(2001)).leaf;
   const std::string body(leaf.body(), lane->body_bytes());

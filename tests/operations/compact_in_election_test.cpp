@@ -10,8 +10,8 @@ TEST(CompactInElection, DoesNotSucceedWithoutClearingErasedRows) {
   Database database = Database::open(dir.file(), {.timeout = std::chrono::seconds(30), .local_reads = true});
   for (const std::string& value : {patterned(20'000, 0), std::string()})
     put_rows(database, "t", {{"key", value}});
-  replica::Replica relay(Database::State::engine_behind(database).pager());
-  relay.begin_epoch(1, replica::Confirming::by_quorum);
+  replica::Replica relay(Database::State::engine_behind(database).handle());
+  relay.begin_term(1, replica::Confirming::by_quorum);
   relay.confirm(relay.last().number);
   relay.allow_writes(true);
   relay.allow_writes(false);

@@ -76,7 +76,7 @@ TEST_F(Compact, ShrinksTheFileAndKeepsEveryRow) {
   const CompactReport report = run();
   const uint64_t size = fs::file_size(path());  // a background sweep may have added a little since
   EXPECT_THAT(report.file_bytes_after, testing::AllOf(testing::Le(size), testing::Gt(size * 9 / 10)));
-  EXPECT_LT(less_spare(size, path()), size_before_ / 2);
+  EXPECT_LT(less_headroom(size, path()), size_before_ / 2);
   const CheckReport checked = check(db());
   EXPECT_LT(checked.free_pages, checked.pages / 10);
   expect_intact();
@@ -111,7 +111,7 @@ TEST_F(Compact, CanLeaveTheLengthAndStillGiveTheSpaceBack) {
   reopen();
   EXPECT_GE(fs::file_size(path()), size_before_);
   expect_intact();
-  EXPECT_LT(less_spare(run().file_bytes_after, path()), size_before_ / 2);
+  EXPECT_LT(less_headroom(run().file_bytes_after, path()), size_before_ / 2);
 }
 
 TEST_F(Compact, WorksBesideLiveWriters) {
@@ -133,7 +133,7 @@ TEST_F(Compact, LeavesAnOlderSnapshotItsPages) {
     EXPECT_THAT([&] { run({.snapshot_wait = 20ms}); }, FailsWith(Errc::busy, "older snapshot"));
     EXPECT_TRUE(contents_of(std::move(old)) == expected_);
   }
-  EXPECT_LT(less_spare(run().file_bytes_after, path()), size_before_ / 2);
+  EXPECT_LT(less_headroom(run().file_bytes_after, path()), size_before_ / 2);
   expect_intact();
 }
 
@@ -175,7 +175,7 @@ TEST_F(Compact, WaitsForACheckpointerThatIsPausedBeforeWritingOldBytes) {
   EXPECT_THAT([&] { run({.snapshot_wait = 50ms}); }, FailsWith(Errc::busy, "paused checkpointer"));
   checkpointer->resume();
   EXPECT_TRUE(checkpointer->succeeds());
-  EXPECT_LT(less_spare(run().file_bytes_after, path()), size_before_ / 2);
+  EXPECT_LT(less_headroom(run().file_bytes_after, path()), size_before_ / 2);
   bulk_load("loaded", 6000);
   expect_intact();
 }
@@ -192,7 +192,7 @@ TEST_F(Compact, BesideAnotherHandleGivesTheSpaceBackAndLeavesTheTruncateToTheLas
   EXPECT_GE(fs::file_size(path()), size_before_);
   put(key_of(599), expected_["main"][key_of(599)] = "changed");
   db().close();
-  EXPECT_LT(less_spare(fs::file_size(path()), path()), size_before_ / 2);
+  EXPECT_LT(less_headroom(fs::file_size(path()), path()), size_before_ / 2);
   EXPECT_FALSE(fs::exists(path() + "-commits"));
   reopen();
   expect_intact();
@@ -217,7 +217,7 @@ TEST_F(Compact, TheLastCloserShortensTheFileOnceAPassingUserHasGone) {
   db().close();
   instrumented::on_step(nullptr);
   EXPECT_EQ(moves, 2);
-  EXPECT_LT(less_spare(fs::file_size(path()), path()), size_before_ / 2);
+  EXPECT_LT(less_headroom(fs::file_size(path()), path()), size_before_ / 2);
   EXPECT_FALSE(fs::exists(path() + "-commits"));
   reopen();
   expect_intact();
@@ -237,14 +237,14 @@ TEST_F(Compact, NoCommitCountsOnRoomThatItsTruncateWillTake) {
   const auto compactor = stop_lone_compactor_at("compact.before_truncate");
   Options impatient = options_;
   impatient.timeout = 1s;
-  const auto outgrow_the_spare = [&] {
+  const auto outgrow_the_headroom = [&] {
     const Database database = Database::open(path(), impatient);
     for (int table = 0; table < 100; ++table) {
       put_rows(database, concat("early ", table), numbered_rows(20, 900));
       expected_[concat("early ", table)] = numbered_rows(20, 900);
     }
   };
-  EXPECT_THAT(outgrow_the_spare, FailsWith(Errc::busy, "a compaction to shorten the file"));
+  EXPECT_THAT(outgrow_the_headroom, FailsWith(Errc::busy, "a compaction to shorten the file"));
   const auto writer =
       stop_child_at("commit.waits_for_truncate", [&] { put_rows(db(), "more", numbered_rows(150, 900)); });
   expected_["more"] = numbered_rows(150, 900);
@@ -284,7 +284,7 @@ TEST_F(Compact, StillShrinksTheFileIfWritersAddPagesPastItsTail) {
   EXPECT_TRUE(compactor->succeeds());
   EXPECT_LT(space_taken(), size_before_ * 2 / 3);
   reopen();
-  EXPECT_LT(less_spare(fs::file_size(path()), path()), size_before_ * 2 / 3);
+  EXPECT_LT(less_headroom(fs::file_size(path()), path()), size_before_ * 2 / 3);
   expect_intact();
 }
 
@@ -309,7 +309,7 @@ TEST_F(Compact, ClosesTheHolesThatChangesHaveLeftAndStaysSmall) {
   expect_intact();
 }
 
-// It sleeps between a piece that lacked room and its next try, and the disk has room again meanwhile.
+// It sleeps between a checkpoint step that lacked room and its next try, and the disk has room again meanwhile.
 TEST_F(Compact, ExpiresNoSnapshotThatBeganAfterItLackedRoom) {
   const Table table = db().table("late");
   const auto compact_and_read = [&] {
@@ -341,7 +341,7 @@ TEST_F(Compact, ExpiresNoSnapshotThatBeganAfterItLackedRoom) {
 
 class CompactOnAFullDisk : public Compact {
  protected:
-  // True if a piece found no room, which depends on what the background sweeps happened to leave free.
+  // True if a checkpoint step found no room, which depends on what the background sweeps happened to leave free.
   bool fill_erase_and_compact(const TempDir& small) {
     bool was_tight = false;
     // Another program takes whatever the log gives back, whenever it does.
@@ -369,7 +369,7 @@ class CompactOnAFullDisk : public Compact {
         database.update([&](Transaction& change) { change.erase(change.create_table("t"), key_of(row)); });
     }
     const CompactReport report = compact(database, {.pace = full_speed});
-    EXPECT_LT(less_spare(report.file_bytes_after, small.file()), report.file_bytes_before / 2);
+    EXPECT_LT(less_headroom(report.file_bytes_after, small.file()), report.file_bytes_before / 2);
     EXPECT_TRUE(contents_of(database.snapshot()).at("t") == kept);
     expect_sound(database);
     return was_tight;
@@ -377,7 +377,7 @@ class CompactOnAFullDisk : public Compact {
 };
 
 // Every round must be right, and one must meet the hard case.
-TEST_F(CompactOnAFullDisk, WorksEvenWithNoRoomForAPiece) {
+TEST_F(CompactOnAFullDisk, WorksEvenWithNoRoomForACheckpointStep) {
   if (!may_mount()) GTEST_SKIP() << "mounts are not permitted here";
   const TempDir small;
   const auto rounds = [&] {
@@ -411,7 +411,7 @@ TEST_P(CompactAtStep, OthersGrowTheFileWhileItIsPausedAndItWakesHarmlessly) {
 TEST_P(CompactAtStep, KilledItLosesNoPage) {
   stop_child_at(GetParam(), [&] { run(); })->kill();
   expect_intact();
-  EXPECT_LT(less_spare(run().file_bytes_after, path()), size_before_ / 2);
+  EXPECT_LT(less_headroom(run().file_bytes_after, path()), size_before_ / 2);
   grow();
   expect_intact();
 }

@@ -3,9 +3,9 @@
 #include <set>
 
 #include "base/scope_exit.h"
+#include "handle/handle.h"
 #include "operations/bad_sector.h"
 #include "operations/fixture.h"
-#include "pager/pager.h"
 #include "store/bundle.h"
 #include "store/map.h"
 #include "support/random.h"
@@ -45,15 +45,15 @@ class ContainedDamage : public testing::Test {
 
   template <class Look>
   auto look(Look at) {
-    Pager pager(path_, options_);
-    const Pager::LanePtr lane = pager.lane();
+    Handle handle(path_, options_);
+    const Handle::LanePtr lane = handle.lane();
     lane->pin(Start::ordered);
-    return at(pager, *lane);
+    return at(handle, *lane);
   }
 
   // From the root down.
   std::vector<PageId> pages_to(Table table, const std::string& key) {
-    return look([&](Pager&, Lane& lane) {
+    return look([&](Handle&, Lane& lane) {
       tree::Path path(lane, tree::find_table(lane, table.id).value().root);
       path.seek(key);
       std::vector<PageId> ids;
@@ -69,10 +69,10 @@ class ContainedDamage : public testing::Test {
     uint64_t image_offset;
   };
   Stored stored(PageId id) {
-    return look([&](Pager& pager, Lane&) {
-      const Grid grid = grid_of(pager.log().region());
-      const platform::File& file = pager.files().main_reader();
-      const RootRef ref = newest_root(pager.log().region());
+    return look([&](Handle& handle, Lane&) {
+      const Grid grid = grid_of(handle.log().region());
+      const platform::File& file = handle.files().main_reader();
+      const RootRef ref = newest_root(handle.log().region());
       MapReader map(file, grid);
       const LinePlace place = map.locate(read_root(file, grid, ref).value().map, grid.group_of(id));
       Line line;
@@ -142,7 +142,7 @@ class ContainedDamage : public testing::Test {
   }
 
   uint32_t layer_sets() {
-    return look([](Pager&, Lane& lane) { return txn::PublishedSets::read(lane).count; });
+    return look([](Handle&, Lane& lane) { return txn::PublishedSets::read(lane).count; });
   }
 
   void drop_hit() {
@@ -230,7 +230,7 @@ TEST_F(ContainedDamage, ADamagedListOfEpochsStopsNoCommitOrBackup) {
   open();
   put(sound_, "second", "session");
   const BackupInfo full = backup(db(), dir_.file("full"), {.pace = full_speed});
-  spoil([&] { return look([](Pager&, Lane& lane) { return tree::read_root_record(lane).epochs_root; }); });
+  spoil([&] { return look([](Handle&, Lane& lane) { return tree::read_root_record(lane).epochs_root; }); });
   put(sound_, "third", "session");
   EXPECT_EQ(check(db(), full_speed).damage.at(0).owner, "the history's epochs");
   backup(db(), dir_.file("next"), {.since = full.next_since, .pace = full_speed});
@@ -471,7 +471,7 @@ TEST_F(ContainedDamage, AValueWhoseListOfRunsIsDamagedCanBeReplaced) {
   for (uint64_t row = 0; row < 20; row += 2) put(hit_, key_of(row), "");
   put(hit_, "scattered", std::string(15000, 'x'));
   db().checkpoint();
-  const PageId list = look([&](Pager&, Lane& lane) {
+  const PageId list = look([&](Handle&, Lane& lane) {
     const tree::Found found = tree::find(lane, tree::find_table(lane, hit_.id).value().root, "scattered");
     EXPECT_TRUE(found.value.value().indexed);
     return found.value.value().page;
@@ -491,7 +491,7 @@ class DamagedFreeList : public ContainedDamage {
     for (uint64_t row = 0; row < 600; row += 2) put(gaps, key_of(row), "");
     db().checkpoint();
     std::vector<PageId> lists;
-    look([&](Pager&, Lane& lane) {
+    look([&](Handle&, Lane& lane) {
       tree::walk_free_pages(
           lane, [](tree::Run) {}, [&](PageId id) { lists.push_back(id); });
     });
@@ -596,7 +596,7 @@ TEST_P(DamagedBundles, ThreeInOneGroupStopNoCheckpointAndCanComeRight) {
     flip(offsets.back());
   }
   for (char filler = 'm'; filler < 'w'; ++filler) change_and_checkpoint(keys[6], filler);
-  if (GetParam() == 2) {  // the third found no level, and its tray has it twice
+  if (GetParam() == 2) {  // the third found no level, and its delta buffer has it twice
     EXPECT_EQ(db().snapshot().get(hit_, keys[5]), rows_[keys[5]]);
     offsets.pop_back();
   }
@@ -777,7 +777,7 @@ TEST_F(UnreadableMap, ItsFreePagesAreNotUsedAndComeBackByCompaction) {
   db().checkpoint();
   while_unreadable(stored(freed).map_leaf, [&] { grow_sound(200); });
   expect_whole_again();
-  EXPECT_FALSE(look([](Pager&, Lane& lane) { return tree::may_have_leaks(tree::read_root_record(lane)); }));
+  EXPECT_FALSE(look([](Handle&, Lane& lane) { return tree::may_have_leaks(tree::read_root_record(lane)); }));
 }
 
 TEST_F(UnreadableMap, AChangeFromJustBeforeStopsNoCheckpointAndIsNotLost) {
@@ -871,7 +871,7 @@ TEST_F(UnreadableMap, NoTwoEqualBlocksThatSpareATableStopItsCommits) {
   EXPECT_GE(tried, 2);
 }
 
-TEST_F(UnreadableMap, NoSheetGoesToTwoFreeBlocksThatNeverReadBack) {
+TEST_F(UnreadableMap, NoMetadataBlockGoesToTwoFreeBlocksThatNeverReadBack) {
   const auto change = [&](int turn) {
     put(sound_, key_of(0), rows_[key_of(0)] = patterned(900, turn));
     db().checkpoint();

@@ -3,8 +3,8 @@
 
 #include "log/traffic.h"
 #include "operations/fixture.h"
+#include "support/handle_of.h"
 #include "support/heap.h"
-#include "support/pager_of.h"
 
 namespace wharf::test {
 namespace {
@@ -20,7 +20,7 @@ class LargeCrowd : public testing::Test {
 
   TempDir dir_;
   Database database_ = Database::open(dir_.file());
-  const Region& region_ = pager_of(database_).log().region();
+  const Region& region_ = handle_of(database_).log().region();
   std::deque<OwnSlot> slots_;
 };
 
@@ -37,10 +37,10 @@ TEST_F(LargeCrowd, GivesItsFlusherLongerTheMoreAreWaiting) {
 TEST_F(LargeCrowd, NapsLongerWhileAnotherZeroesTheLog) {
   Child waiter([&] {
     Database database = Database::open(dir_.file());
-    Pager& pager = pager_of(database);
-    const Region& region = pager.log().region();
+    Handle& handle = handle_of(database);
+    const Region& region = handle.log().region();
     Block& block =
-        region->segments.blocks[pager.log().segments().find(generation_of(pager.durable())).value()];
+        region->segments.blocks[handle.log().segments().find(generation_of(handle.durable())).value()];
     while (!block.keeper.compare_exchange({block.keeper.load().key, 0}, {UINT32_MAX, region.incarnation()}))
       continue;
     block.zeroed.store(0);

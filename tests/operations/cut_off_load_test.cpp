@@ -8,18 +8,18 @@ namespace {
 
 class CutOffLoad : public testing::Test {
  protected:
-  CutOffLoad() { relay_.begin_epoch(1, replica::Confirming::alone); }
+  CutOffLoad() { relay_.begin_term(1, replica::Confirming::alone); }
 
   txn::Engine& engine() { return Database::State::engine_behind(database_); }
 
   void follow_and_lead_again() {
     relay_.allow_writes(false);
     relay_.append({});
-    relay_.begin_epoch(2, replica::Confirming::alone);
+    relay_.begin_term(2, replica::Confirming::alone);
   }
 
   std::vector<uint64_t> owned_trees() {
-    const Pager::LanePtr lane = engine().pager().lane();
+    const Handle::LanePtr lane = engine().handle().lane();
     lane->pin(Start::ordered);
     std::vector<uint64_t> ids;
     for (const tree::HiddenTree& hidden : tree::list_hidden(*lane)) {
@@ -38,7 +38,7 @@ class CutOffLoad : public testing::Test {
   Rows rows_ = numbered_rows(400, 1000);
   Database database_ =
       Database::open(dir_.file(), {.timeout = std::chrono::seconds(30), .local_reads = true});
-  replica::Replica relay_{engine().pager()};
+  replica::Replica relay_{engine().handle()};
 };
 
 TEST_F(CutOffLoad, IsGivenUpOnceItsHostLeadsAgain) {
@@ -51,12 +51,12 @@ TEST_F(CutOffLoad, IsGivenUpOnceItsHostLeadsAgain) {
 
 // The old lane stands for a load whose first commit was taken back, so that a later load has the same id.
 TEST_F(CutOffLoad, DoesNotFreeALaterLoadWithItsId) {
-  const Pager::LanePtr old = engine().pager().lane();
+  const Handle::LanePtr old = engine().handle().lane();
   follow_and_lead_again();
   BulkLoader load = start_load();
   const std::vector<uint64_t> ids = owned_trees();
   engine().cleanup().note_abandoned(*old, ids.at(0));
-  engine().cleanup().release_abandoned(*engine().pager().lane());
+  engine().cleanup().release_abandoned(*engine().handle().lane());
   EXPECT_EQ(owned_trees(), ids);
   load.commit();
   EXPECT_TRUE(contents_of(database_.snapshot())["loaded"] == rows_);

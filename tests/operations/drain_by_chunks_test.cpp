@@ -15,7 +15,7 @@ class DrainByChunks : public Api, public testing::WithParamInterface<uint64_t> {
   // Small pages make deep trees, and these segments let a chunk take enough leaves for a graft.
   DrainByChunks() : Api({.geometry = {.page_bytes = 512, .segment_bytes = 128 << 10}}) {}
 
-  Pager& pager() { return Database::State::engine_behind(db()).pager(); }
+  Handle& handle() { return Database::State::engine_behind(db()).handle(); }
   std::string any_value() { return random_.bytes(random_.below(random_.below(100) == 0 ? 3000 : 40)); }
 
   // Commits in a child that dies at that step, before it can drain anything.
@@ -59,7 +59,7 @@ class DrainByChunks : public Api, public testing::WithParamInterface<uint64_t> {
     });
     changes_.emplace_back(key, old.position());
     drain_a_chunk();
-    pager().checkpoint(pager().deadline());
+    handle().checkpoint(handle().deadline());
 
     for (const auto& [changed, since] : changes_)
       ASSERT_TRUE(wait_for_change(db(), table_, {changed, changed + '\0'}, since, {})) << changed;
@@ -74,8 +74,8 @@ class DrainByChunks : public Api, public testing::WithParamInterface<uint64_t> {
   }
 
   void drain_a_chunk() {
-    txn::Chunker chunker(pager());
-    has_layers_ = txn::Drain().chunk(*pager().lane(), chunker);
+    txn::Chunker chunker(handle());
+    has_layers_ = txn::Drain().chunk(*handle().lane(), chunker);
   }
 
   void back_up_and_restore() {

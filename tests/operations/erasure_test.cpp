@@ -264,7 +264,7 @@ TEST_F(Erasure, CompactionClearsATableThatIsReshapedBetweenItsCommits) {
   expect_no_remains(path_, contents);
 }
 
-TEST_F(Erasure, CompactionClearsBlocksThatSweepsMergeBetweenItsPieces) {
+TEST_F(Erasure, CompactionClearsBlocksThatSweepsMergeBetweenItsCheckpointSteps) {
   Contents contents;
   {
     Database database = open();

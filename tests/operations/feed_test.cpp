@@ -451,7 +451,7 @@ TEST(FeedFiles, ItOutlastsACrashAndIsFlaggedInTheRoot) {
     Feed feed = database.feed(feed_status(database).start);
     EXPECT_THAT(read_all(feed).back(), testing::Contains("put t k=v"));
   }
-  EXPECT_EQ(features_of(dir.file()), feed_feature | trays_feature | mirror_serials_feature);
+  EXPECT_EQ(features_of(dir.file()), feed_feature | delta_buffers_feature | mirror_serials_feature);
 }
 
 TEST(FeedFiles, DamageInItIsNamedAndSparesTheTables) {

@@ -14,7 +14,7 @@
 #include "attach/handover.h"
 #include "base/scope_exit.h"
 #include "checkpoint/headroom.h"
-#include "pager/pager.h"
+#include "handle/handle.h"
 
 namespace wharf::test {
 namespace {
@@ -52,9 +52,9 @@ void expect_sound(Database database) {
   for (const Damage& damage : check(database, full_speed).damage) ADD_FAILURE() << damage.cause;
 }
 
-uint64_t less_spare(uint64_t file_bytes, const std::string& path) {
-  const Pager pager(path, {.read_only = true, .read_alone_if_full = true});
-  return file_bytes - std::min(file_bytes, spare_bytes(pager.log().region()));
+uint64_t less_headroom(uint64_t file_bytes, const std::string& path) {
+  const Handle handle(path, {.read_only = true, .read_alone_if_full = true});
+  return file_bytes - std::min(file_bytes, headroom_bytes(handle.log().region()));
 }
 
 std::string read_file(const std::string& path) {

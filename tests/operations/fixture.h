@@ -20,7 +20,7 @@ Contents contents_of(const std::string& path, const Options& options = {.read_on
 void put_rows(Database database, const std::string& table, const Rows& rows);
 void expect_sound(Database database);
 // A length of that database's main file, without what it keeps for its log (checkpoint/headroom.h).
-uint64_t less_spare(uint64_t file_bytes, const std::string& path);
+uint64_t less_headroom(uint64_t file_bytes, const std::string& path);
 
 std::string read_file(const std::string& path);
 void write_file(const std::string& path, const std::string& bytes);

@@ -1,6 +1,6 @@
 // A copy of a database that goes its own way has the same identity, and may use the same positions.
+#include "handle/handle.h"
 #include "operations/fixture.h"
-#include "pager/pager.h"
 
 namespace wharf::test {
 namespace {
@@ -226,8 +226,8 @@ TEST_F(Histories, CrashesAndCopyingLeaveIncrementsAndTheBacklogSmall) {
       crash_after(file("db"), {}, [&](Database& database) {
         const LogPosition horizon{database.stats().horizon};
         put_rows(database, table, {{"a", std::to_string(round)}});
-        const Pager pager(file("db"), {});
-        EXPECT_LT(pager.log().distance(horizon, pager.ordered()), 64U << 20);
+        const Handle handle(file("db"), {});
+        EXPECT_LT(handle.log().distance(horizon, handle.ordered()), 64U << 20);
         EXPECT_LT(database.stats().backlog_bytes, 64U << 20);
       });
     }

@@ -7,9 +7,9 @@
 
 #include "base/bytes.h"
 #include "files/file_header.h"
-#include "log/twin.h"
+#include "handle/handle.h"
+#include "log/second_copy.h"
 #include "operations/fixture.h"
-#include "pager/pager.h"
 
 namespace wharf::test {
 namespace {
@@ -350,12 +350,12 @@ TEST_F(IdleBesideACrowd, TheLogsOwnerFollowsAChmodThoughOtherUsersDoTheChores) {
   EXPECT_TRUE(eventually([&] { return fs::status(log_).permissions() == fs::perms{0600}; }));
 }
 
-TEST_F(Idle, AProcessTendsAllItsDatabasesOnOneThreadWhoseDeathCutsEachLifeline) {
+TEST_F(Idle, AProcessTendsAllItsDatabasesOnOneThreadWhoseDeathCutsEachLivenessFutex) {
   constexpr int count = 6;
-  std::vector<std::unique_ptr<Pager>> watchers;
+  std::vector<std::unique_ptr<Handle>> watchers;
   watchers.reserve(count);
   for (int index = 0; index < count; ++index)
-    watchers.push_back(std::make_unique<Pager>(concat(path_, index), Options{}));
+    watchers.push_back(std::make_unique<Handle>(concat(path_, index), Options{}));
   const auto program = idle_child([&](const auto& idle) {
     std::vector<Database> databases;
     databases.reserve(count);
@@ -363,19 +363,20 @@ TEST_F(Idle, AProcessTendsAllItsDatabasesOnOneThreadWhoseDeathCutsEachLifeline) 
     databases[2].close();
     idle();
   });
-  const auto lifeline = [&](int index) {
+  const auto liveness_futex = [&](int index) {
     return static_cast<uint32_t>(watchers[index]->log().region()->committers.seats[0].load());
   };
-  for (int index = 0; index < count; ++index) EXPECT_EQ(lifeline(index), index == 2 ? 0 : lifeline(0));
-  EXPECT_EQ(lifeline(0) & (platform::Lifeline::cut | platform::Lifeline::untied), 0U);
+  for (int index = 0; index < count; ++index)
+    EXPECT_EQ(liveness_futex(index), index == 2 ? 0 : liveness_futex(0));
+  EXPECT_EQ(liveness_futex(0) & (platform::LivenessFutex::cut | platform::LivenessFutex::untied), 0U);
   program->kill();
   for (int index = 0; index < count; ++index)
-    EXPECT_EQ(lifeline(index), index == 2 ? 0 : platform::Lifeline::cut);
+    EXPECT_EQ(liveness_futex(index), index == 2 ? 0 : platform::LivenessFutex::cut);
 }
 
-TEST_F(Idle, InACrowdALifelineThatTheKernelFailedToCutKeepsNobodyAliveForLong) {
-  std::vector<std::unique_ptr<Pager>> crowd;
-  while (crowd.size() < 40) crowd.push_back(std::make_unique<Pager>(path_, Options{}));
+TEST_F(Idle, InACrowdALivenessFutexThatTheKernelFailedToCutKeepsNobodyAliveForLong) {
+  std::vector<std::unique_ptr<Handle>> crowd;
+  while (crowd.size() < 40) crowd.push_back(std::make_unique<Handle>(path_, Options{}));
   const Region& region = crowd[0]->log().region();
   const auto program = idle_child([&](const auto& idle) {
     const Database database = Database::open(path_);

@@ -4,10 +4,10 @@
 #include <chrono>
 
 #include "files/file_header.h"
+#include "handle/handle.h"
 #include "log/appender.h"
 #include "log/scanner.h"
 #include "operations/fixture.h"
-#include "pager/pager.h"
 
 namespace wharf::test {
 namespace {
@@ -83,9 +83,9 @@ TEST_F(LogBytes, PaddingClosesABlockWhateverGapIsLeftAndEveryReaderAcceptsIt) {
   crash_after(path_, options_, [&](Database& database) {
     put_rows(database, "t", {{"before", "value"}});
     const Position before = database.snapshot().position();
-    Pager pager(path_, options_);
-    const OwnSlot slot(pager.log().region());
-    Appender appender(pager.log(), slot);
+    Handle handle(path_, options_);
+    const OwnSlot slot(handle.log().region());
+    Appender appender(handle.log(), slot);
     const auto head_offset = [&] { return offset_of(appender.settled_head().end()); };
 
     const uint32_t block = log_block_bytes(segment_bytes);
@@ -93,19 +93,19 @@ TEST_F(LogBytes, PaddingClosesABlockWhateverGapIsLeftAndEveryReaderAcceptsIt) {
     const auto pad_from = [&](uint32_t offset) {
       if (head_offset() + sizeof(RecordHeader) > offset)
         appender.leave_generation(generation_of(appender.settled_head().end()), Room::reserve,
-                                  pager.deadline());
+                                  handle.deadline());
       const auto zeros = [&](Buffer& record, LogPosition position, StagedAt /*staged*/) {
         std::ranges::fill(record.extend(offset - offset_of(position) - record.size()), '\0');
       };
-      const LogPosition last = appender.append(RecordKind::padding, zeros, pager.deadline());
+      const LogPosition last = appender.append(RecordKind::padding, zeros, handle.deadline());
       ASSERT_EQ(offset_of(last), offset);
-      appender.await_durable(last, pager.deadline());
+      appender.await_durable(last, handle.deadline());
 
-      const uint32_t end = offset_of(pager.durable());
+      const uint32_t end = offset_of(handle.durable());
       EXPECT_LT(end - offset, block + sizeof(RecordHeader));
       EXPECT_TRUE(end % block == 0 || end + sizeof(RecordHeader) >= segment_bytes) << offset;
       Buffer scratch;
-      EXPECT_EQ(offset_of(pager.log().padded_head(scratch).end()), end);
+      EXPECT_EQ(offset_of(handle.log().padded_head(scratch).end()), end);
     };
     for (const uint32_t gap : {0U, 8U, 40U, 48U, 56U, 64U, block - 8}) {
       pad_from(3 * block - gap);
@@ -113,7 +113,7 @@ TEST_F(LogBytes, PaddingClosesABlockWhateverGapIsLeftAndEveryReaderAcceptsIt) {
       pad_from(segment_bytes - block - gap);
       if (gap != 0 && gap < block / 2) pad_from(segment_bytes - gap);
     }
-    appender.await_durable(appender.settled_head().end(), pager.deadline());
+    appender.await_durable(appender.settled_head().end(), handle.deadline());
     EXPECT_FALSE(wait_for_commit(database, before, {}));
     const Table table = database.table("t");
     const Position after = database.update([&](Transaction& change) { change.put(table, "after", "value"); });
@@ -200,7 +200,7 @@ TEST_F(LogBytes, RecordsOfUnknownKindsLengthsOrFeaturesAreRefused) {
   EXPECT_EQ(contents_of(path_)["t"].size(), 2U);
 }
 
-TEST_F(LogBytes, AHeaderWithUnknownFlagsOrSpareBytesIsRefused) {
+TEST_F(LogBytes, AHeaderWithUnknownFlagsOrReservedBytesIsRefused) {
   commit_and_crash("a");
   const auto flag_the_mark = [&] {
     InUseMark mark = header().in_use;

@@ -1,4 +1,4 @@
-// A log that has wrong bytes or bad sectors, or has been emptied. log_twin_test.cpp has damage to only one copy.
+// A log that has wrong bytes or bad sectors, or has been emptied. log_second_copy_test.cpp has damage to only one copy.
 #include <unistd.h>
 
 #include "files/file_header.h"

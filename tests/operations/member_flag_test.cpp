@@ -5,7 +5,7 @@
 #include "operations/fixture.h"
 #include "replica/replica.h"
 #include "replica/tap.h"
-#include "support/pager_of.h"
+#include "support/handle_of.h"
 
 namespace wharf::test {
 namespace {
@@ -39,7 +39,7 @@ class MemberFlag : public testing::Test {
 TEST_F(MemberFlag, IsNotInALoneDatabaseEvenIfThatIsArchived) {
   {
     Database database = Database::open(path_, tiny_options());
-    replica::keep_log_of_lone(pager_of(database), 1 << 20);
+    replica::keep_log_of_lone(handle_of(database), 1 << 20);
     put_rows(database, "t", {{"second", "row"}});
     EXPECT_FALSE(is_in_last_opening());
   }
@@ -49,8 +49,8 @@ TEST_F(MemberFlag, IsNotInALoneDatabaseEvenIfThatIsArchived) {
 TEST_F(MemberFlag, IsInTheLogAsSoonAsADatabaseJoinsAndInTheMarkAfterItsClose) {
   for (const uint64_t kept_bytes : {1 << 20, 0}) {
     Database database = Database::open(path_, tiny_options());
-    replica::keep_log_of_lone(pager_of(database), kept_bytes);
-    replica::Replica relay(pager_of(database));
+    replica::keep_log_of_lone(handle_of(database), kept_bytes);
+    replica::Replica relay(handle_of(database));
     EXPECT_TRUE(is_in_last_opening());
     relay.set_log_keep_bytes(0);
     if (kept_bytes != 0) relay.leave();
@@ -62,7 +62,7 @@ TEST_F(MemberFlag, IsAddedByAnyFirstOpenOfAMemberThatLacksIt) {
   for (const uint64_t kept_bytes : {0, 1 << 20}) {
     {
       Database database = Database::open(path_, tiny_options());
-      replica::Replica(pager_of(database)).set_log_keep_bytes(kept_bytes);
+      replica::Replica(handle_of(database)).set_log_keep_bytes(kept_bytes);
     }
     ASSERT_EQ(header().needs_log(), kept_bytes != 0);
     clear_marks_flags();
@@ -74,7 +74,7 @@ TEST_F(MemberFlag, IsAddedByAnyFirstOpenOfAMemberThatLacksIt) {
 TEST_F(MemberFlag, GoesOnceAFormerMemberHasCommittedAlone) {
   {
     Database database = Database::open(path_, tiny_options());
-    replica::Replica(pager_of(database)).leave();
+    replica::Replica(handle_of(database)).leave();
   }
   put_rows(Database::open(path_, tiny_options()), "t", {{"second", "row"}});
   EXPECT_FALSE(is_in_a_mark());

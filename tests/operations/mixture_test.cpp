@@ -5,7 +5,7 @@
 
 #include "base/buffer.h"
 #include "files/file_header.h"
-#include "log/twin.h"
+#include "log/second_copy.h"
 #include "operations/fixture.h"
 #include "platform/instrumented/hooks.h"
 

@@ -2,7 +2,7 @@
 #include "api/state.h"
 #include "base/fail.h"
 #include "operations/fixture.h"
-#include "ops/watch.h"
+#include "ops/watch/watch.h"
 #include "platform/file.h"
 #include "wharf/diagnostics.h"
 #include "wharf/feed.h"
@@ -271,11 +271,11 @@ TEST_F(Onlooker, ItsFeedWakesForAWriterThatCameAndWentBetweenTwoLooks) {
   const auto enable = [](Database database) { return enable_feed(database, {"t"}); };
   const Point start = enable(writer());
   Database reader = onlooker();
-  Pager& pager = Database::State::engine_behind(reader).pager();
-  const std::unique_ptr<ops::Watch> watch = ops::watch_feed(pager, start);
+  Handle& handle = Database::State::engine_behind(reader).handle();
+  const std::unique_ptr<ops::Watch> watch = ops::watch_feed(handle, start);
   EXPECT_FALSE(watch->catch_up());
   put_rows(writer(), "t", {{"new", "row"}});
-  pager.log().catch_up();
+  handle.log().catch_up();
   EXPECT_TRUE(watch->catch_up());
 }
 

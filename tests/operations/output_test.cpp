@@ -10,7 +10,7 @@
 #include "api/state.h"
 #include "operations/bad_sector.h"
 #include "operations/fixture.h"
-#include "ops/backup_chain.h"
+#include "ops/backup/backup_chain.h"
 
 namespace wharf::test {
 namespace {

@@ -182,8 +182,9 @@ TEST_F(Overwriting, ACommitThatWasWaitingForItsFlushIsNotConfirmed) {
 }
 
 TEST_F(Overwriting, ACheckpointOrACloseThatIsUnderWayWritesNoMore) {
-  for (const char* step : {"piece.before_announce", "checkpoint.before_write", "checkpoint.before_reset",
-                           "close.before_mark", "open.before_in_use_mark", "marks.before_note"}) {
+  for (const char* step :
+       {"checkpoint_step.before_announce", "checkpoint.before_write", "checkpoint.before_reset",
+        "close.before_mark", "open.before_in_use_mark", "marks.before_note"}) {
     SCOPED_TRACE(step);
     put_rows(Database::open(path_), "t", numbered_rows(500, 100, 2));
     const auto service = stop_child_at(step, [&] {

@@ -14,8 +14,8 @@
 #include <fstream>
 
 #include "base/fail.h"
+#include "handle/handle.h"
 #include "operations/fixture.h"
-#include "pager/pager.h"
 #include "platform/call_filter.h"
 
 namespace wharf::test {
@@ -148,11 +148,11 @@ TEST_F(Place, OnAnOverlayAHandleWhoseDescriptorsWereClosedStoresToItsSlotOnlyIfI
     EXPECT_TRUE(Child([&] {
                   mount_overlay_in(top);
                   if (!has_proc) instrumented::always_choose("open.keeps_incarnation_on_main");
-                  Pager pager(path, {.use_socket = false});
-                  pager.start_tending();
-                  std::unique_ptr<Lane> lane = pager.cold_lane();
+                  Handle handle(path, {.use_socket = false});
+                  handle.start_tending();
+                  std::unique_ptr<Lane> lane = handle.cold_lane();
                   const LogPosition position = lane->pin(Start::ordered);
-                  const Slot& slot = pager.log().region()->slots[lane->slot()];
+                  const Slot& slot = handle.log().region()->slots[lane->slot()];
                   closefrom(STDERR_FILENO + 1);
                   lane->unpin();
                   lane.reset();
@@ -176,8 +176,8 @@ TEST_F(Place, OnAnOverlayWithNoProcAndNoSocketAHandleWhoseDescriptorsWereClosedK
                   _exit(0);
                 });
                 ASSERT_TRUE(daemon.stops());
-                const Pager pager(path, {.use_socket = false});
-                const Region& region = pager.log().region();
+                const Handle handle(path, {.use_socket = false});
+                const Region& region = handle.log().region();
                 const Incarnation daemons = region.incarnation() - 1;
                 daemon.resume();
                 ASSERT_TRUE(daemon.stops());

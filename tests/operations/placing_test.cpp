@@ -23,10 +23,10 @@ class Placing : public testing::Test {
   }
 
   static uint64_t bytes_logged_by(Database& database, const std::function<void()>& work) {
-    const Pager& pager = Database::State::engine_behind(database).pager();
-    const LogPosition before = pager.ordered();
+    const Handle& handle = Database::State::engine_behind(database).handle();
+    const LogPosition before = handle.ordered();
     work();
-    return pager.log().distance(before, pager.ordered());
+    return handle.log().distance(before, handle.ordered());
   }
 
   void drop(const std::string& table) {
@@ -63,7 +63,7 @@ TEST_F(Placing, AValueThatIsOverwrittenHardlyUsesTheLogOrGrowsTheFile) {
     EXPECT_LT(bytes_logged_by(db_, [&] { put_rows(db_, "t", rows); }), rows_bytes / 8) << round;
     EXPECT_TRUE(contents_of(db_.snapshot())["t"] == rows);
   }
-  EXPECT_LT(less_spare(fs::file_size(path_), path_), 3 * rows_bytes);
+  EXPECT_LT(less_headroom(fs::file_size(path_), path_), 3 * rows_bytes);
   expect_sound(db_);
 }
 
@@ -86,7 +86,7 @@ TEST_F(Placing, ASnapshotKeepsADroppedTableWhosePagesAreLoadedAgain) {
   EXPECT_TRUE(contents_of(db_.snapshot())["t"] == other_rows_);
 }
 
-// The catalogue takes pages that were placed since the last checkpoint, so the early pieces can find no version to mirror.
+// The catalogue takes pages that were placed since the last checkpoint, so the early checkpoint steps can find no version to mirror.
 TEST_F(Placing, ACatalogueThatGrowsIntoPlacedPagesRaisesNoFalseAlarm) {
   db_.checkpoint();
   load(db_, "t", rows_);
@@ -94,7 +94,7 @@ TEST_F(Placing, ACatalogueThatGrowsIntoPlacedPagesRaisesNoFalseAlarm) {
   db_.update([](Transaction& writes) {
     for (int table = 0; table < 1000; ++table) writes.create_table(key_of(table) + std::string(150, 'x'));
   });
-  instrumented::always_choose("sweep.small_piece");
+  instrumented::always_choose("sweep.small_step");
   db_.checkpoint();
   for (const RecordedError& error : diagnose(db_).errors) ADD_FAILURE() << error.name;
 }
@@ -150,9 +150,9 @@ TEST_F(Placing, TheSpaceOfKilledLoadersIsUsedAgain) {
       return report.pages - report.free_pages < 20;
     }));
   }
-  EXPECT_LT(less_spare(fs::file_size(path_), path_), 3 * rows_bytes);
+  EXPECT_LT(less_headroom(fs::file_size(path_), path_), 3 * rows_bytes);
   compact(db_, {.pace = full_speed});
-  EXPECT_LT(less_spare(fs::file_size(path_), path_), rows_bytes / 2);
+  EXPECT_LT(less_headroom(fs::file_size(path_), path_), rows_bytes / 2);
 }
 
 }  // namespace

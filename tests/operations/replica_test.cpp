@@ -9,14 +9,14 @@
 
 #include "base/record_tables.h"
 #include "commit/rollback_watch.h"
+#include "handle/freshness.h"
 #include "history/backup_tokens.h"
 #include "operations/fixture.h"
-#include "pager/freshness.h"
 #include "replica/copy_receiver.h"
 #include "replica/copy_sender.h"
 #include "replica/tap.h"
 #include "support/failing_writes.h"
-#include "support/pager_of.h"
+#include "support/handle_of.h"
 #include "support/roll_call.h"
 #include "tree/page_use.h"
 #include "wharf/diagnostics.h"
@@ -48,7 +48,7 @@ Ticket put_deferred(Database& database, Bytes key, Bytes value) {
 // A handle with a relay's rights.
 struct Node {
   explicit Node(const std::string& path, const Options& options = node_options())
-      : db(past_roll_call(Database::open(path, options))), relay(pager_of(db)) {}
+      : db(past_roll_call(Database::open(path, options))), relay(handle_of(db)) {}
 
   Ticket put_deferred(Bytes key, Bytes value) { return test::put_deferred(db, key, value); }
   void sync() {
@@ -58,9 +58,9 @@ struct Node {
     relay.confirm(relay.last().number);
     sync();
   }
-  void answer_round() { relay.release_reads(ask_for_round(pager_of(db).log().region())); }
+  void answer_round() { relay.release_reads(ask_for_round(handle_of(db).log().region())); }
   void lead(uint64_t epoch) {
-    relay.begin_epoch(epoch, Confirming::by_quorum);
+    relay.begin_term(epoch, Confirming::by_quorum);
     confirm_all();
     relay.allow_writes(true);
     answer_round();
@@ -74,7 +74,7 @@ struct Node {
   }
   Rows rows() { return contents_of(db.snapshot())["t"]; }
   std::map<PageId, std::string> pages() const {
-    const Pager::LanePtr lane = pager_of(db).lane();
+    const Handle::LanePtr lane = handle_of(db).lane();
     lane->pin(Start::durable);
     std::map<PageId, std::string> bodies;
     for (const tree::Run run : tree::runs_in_use(*lane)) {
@@ -109,7 +109,7 @@ class Nodes : public testing::Test {
   // A primary that confirms alone, and a standby that has its first commit.
   void start_lagging() {
     a().relay.set_log_keep_bytes(64 << 20);
-    a().relay.begin_epoch(1, Confirming::alone);
+    a().relay.begin_term(1, Confirming::alone);
     b().follow(a());
   }
   void start_quorum() {
@@ -186,7 +186,7 @@ TEST_F(Nodes, AStandbyRefusesEveryWriteAfterAnyEndOfItsRelay) {
   expect_refusals();
   for (uint64_t crashes = 1; crashes < 10; ++crashes) {  // enough for a recovery to empty the log
     crash_after(b_path_, node_options(), [&](Database& db) {
-      Replica relay(pager_of(db));
+      Replica relay(handle_of(db));
       relay.set_log_keep_bytes(1);
       relay.set_log_keep_bytes(0);
     });
@@ -197,7 +197,7 @@ TEST_F(Nodes, AStandbyRefusesEveryWriteAfterAnyEndOfItsRelay) {
 
 TEST_F(Nodes, ALogThatIsGivenUpDuringTheLastCloseIsRemoved) {
   const std::string path = b_path_ + "-lone";
-  const auto closer = stop_child_at("piece.before_announce", [&] {
+  const auto closer = stop_child_at("checkpoint_step.before_announce", [&] {
     Node node(path, {});
     node.relay.set_log_keep_bytes(1 << 20);
     put_rows(node.db, "t", {{"key", "value"}});
@@ -232,7 +232,7 @@ TEST_F(Nodes, AStandbyCatchesUpFromALogThatOutlivedResetsClosesAndCrashes) {
 TEST_F(Nodes, TheLogKeepsAboutWhatItIsToldToAndWhatIsHeld) {
   constexpr uint64_t keep_bytes = 300 << 10;
   a().relay.set_log_keep_bytes(keep_bytes);
-  a().relay.begin_epoch(1, Confirming::alone);
+  a().relay.begin_term(1, Confirming::alone);
   for (uint64_t row = 0; row < 1000; ++row) a().put_deferred(key_of(100 + row), patterned(2000, row));
   a().sync();
   const Place first = a().relay.last();
@@ -257,7 +257,7 @@ TEST_F(Nodes, TheLogKeepsAboutWhatItIsToldToAndWhatIsHeld) {
 
 TEST_F(Nodes, AHoldKeepsNoMoreLogThanTheDatabaseIsLarge) {
   a().relay.set_log_keep_bytes(100 << 10);
-  a().relay.hold_log_after(a().relay.begin_epoch(1, Confirming::alone).number);
+  a().relay.hold_log_after(a().relay.begin_term(1, Confirming::alone).number);
   for (uint64_t round = 0; round < 3000; ++round)
     a().put_deferred(key_of(round % 250), patterned(2000, round));
   a().sync();
@@ -274,8 +274,8 @@ TEST_F(Nodes, TheKeptLogOfLoneCommitsTakesAboutSixTimesItsSetting) {
   const TempDir dir;
   Node node(dir.file(), {.geometry = {.segment_bytes = segment_bytes}, .local_reads = true});
   node.relay.set_log_keep_bytes(keep_bytes);
-  node.relay.begin_epoch(1, Confirming::alone);
-  const Region& region = pager_of(node.db).log().region();
+  node.relay.begin_term(1, Confirming::alone);
+  const Region& region = handle_of(node.db).log().region();
   for (int segments = 0; segments < 16; ++segments) {
     node.db.checkpoint();
     const Generation present = generation_of(region->log.head.key());
@@ -290,7 +290,7 @@ TEST_F(Nodes, TheKeptLogOfLoneCommitsTakesAboutSixTimesItsSetting) {
 TEST_F(Nodes, TheKeptLogCanBeLongerThanTheTableOfGenerations) {
   start_lagging();
   a().relay.set_log_keep_bytes(uint64_t{1} << 30);
-  const Region& region = pager_of(a().db).log().region();
+  const Region& region = handle_of(a().db).log().region();
   const Generation last = generation_of(region->log.head.key()) + generations_max + 10;
   for (uint64_t round = 0; generation_of(region->log.head.key()) < last; ++round)
     a().put_deferred(key_of(round % 4), patterned(20'000, round));
@@ -309,7 +309,7 @@ TEST_F(Nodes, AFullDiskTakesTheKeptLogThoughItIsHeld) {
         ASSERT_EQ(mount("none", small.path().c_str(), "tmpfs", 0, "size=4m"), 0);
         Node node(small.file());
         node.relay.set_log_keep_bytes(uint64_t{1} << 30);
-        const Place first = node.relay.begin_epoch(1, Confirming::alone);
+        const Place first = node.relay.begin_term(1, Confirming::alone);
         node.relay.hold_log_after(first.number);
         for (uint64_t round = 0; round < 1000; ++round)
           put_rows(node.db, "t", {{key_of(round), patterned(900, round)}, {"hot", patterned(5000, round)}});
@@ -375,7 +375,7 @@ TEST_F(Nodes, TicketsHoldOnEveryNodeAndThroughAPromotion) {
 
   const Ticket lost = a().put_deferred("lost", "2");
   auto worker = std::async([&] { return impatient.wait_until_primary(patience); });
-  b().relay.begin_epoch(2, Confirming::alone);
+  b().relay.begin_term(2, Confirming::alone);
   EXPECT_TRUE(worker.get());
   EXPECT_THAT([&] { (void)b().db.snapshot(Freshness::at_least(lost)); },
               FailsWith(Errc::outcome_unknown, "ticket"));
@@ -425,7 +425,7 @@ TEST_F(Nodes, TheTailStaysUnseenThroughCheckpointsClosesAndCrashes) {
   b_.reset();
   for (uint64_t crashes = 1; crashes < 10; ++crashes) {  // each takes a segment, and the cap has fewer
     crash_after(b_path_, node_options(), [&](Database& db) {
-      Replica relay(pager_of(db));
+      Replica relay(handle_of(db));
       relay.set_log_keep_bytes(crashes << 10);
       db.checkpoint();
       relay.release_reads(UINT64_MAX);  // so the cluster has confirmed no more
@@ -448,9 +448,9 @@ TEST_F(Nodes, ALocalSnapshotOfARestartedQuorumsHostWaitsForARound) {
     b_.reset();
     if (is_kept) {
       crash_after(b_path_, node_options(), [&](Database& db) {
-        Replica relay(pager_of(db));
+        Replica relay(handle_of(db));
         relay.confirm(before + 1);
-        relay.release_reads(relay.read_ticket());
+        relay.release_reads(relay.read_index());
         EXPECT_EQ(db.snapshot().point().number, before + 1);
       });
     }
@@ -470,7 +470,7 @@ TEST_F(Nodes, ATailThatFollowsTheUndoOfAnInheritedOneHoldsUpNoLocalSnapshot) {
   b().confirm_all();
   a_.reset();
   crash_after(a_path_, node_options(), [&](Database& db) {
-    Replica relay(pager_of(db));
+    Replica relay(handle_of(db));
     relay.confirm(relay.last().number);
     relay.allow_writes(true);
     for (const char* key : {"1", "2", "3", "4"}) put_deferred(db, key, "undone");
@@ -479,7 +479,7 @@ TEST_F(Nodes, ATailThatFollowsTheUndoOfAnInheritedOneHoldsUpNoLocalSnapshot) {
   a_.emplace(a_path_, node_options(1s));
   fail_over();
   a().confirm_all();
-  a().relay.release_reads(a().relay.read_ticket());  // no reader has asked yet
+  a().relay.release_reads(a().relay.read_index());  // no reader has asked yet
   b().put_deferred("later", "1");
   a().follow(b());
   EXPECT_EQ(a().rows(), first_rows_);
@@ -701,13 +701,13 @@ TEST_F(Nodes, ATicketWhoseNumberWasGivenOutTwiceIsNotConfirmed) {
   a().confirm_all();
   b().follow(a());
   const CommitNumber fork = b().relay.last().number;
-  pager_of(b().db).log().region()->history.epoch.store(a().db.point_of(shared).epoch);
+  handle_of(b().db).log().region()->history.epoch.store(a().db.point_of(shared).epoch);
   b().relay.allow_writes(true);
   const Ticket kept = b().put_deferred("kept", "1"), lost = a().put_deferred("lost", "2");
   ASSERT_EQ(kept.token, lost.token);
   b().confirm_all();
 
-  renew_epoch(pager_of(a().db).log().region());  // as it loses its links, which is too late for that ticket
+  renew_epoch(handle_of(a().db).log().region());  // as it loses its links, which is too late for that ticket
   a().relay.allow_writes(false);
   a().relay.undo_to(fork);
   a().follow(b());
@@ -721,7 +721,7 @@ TEST_F(Nodes, TicketsOfEpochsThatBeganAfterTheLastConfirmedCommitAreFoundOnEvery
   for (uint64_t row = 0; row < 4; ++row) {
     const Ticket ticket = a().put_deferred(key_of(row), "v");
     commits.emplace_back(ticket, a().db.point_of(ticket));
-    renew_epoch(pager_of(a().db).log().region());
+    renew_epoch(handle_of(a().db).log().region());
   }
   for (const auto& [ticket, point] : commits) {
     EXPECT_FALSE(a().db.poll({ticket.token}));
@@ -748,7 +748,7 @@ TEST_F(Nodes, AnUndoThatWasInterruptedIsFinishedByTheNextRelay) {
   stop_child_at("replica.rewrote_chunk", [&] { Node(a_path_).relay.undo_to(fork.number); })->kill();
   {
     Database db = Database::open(a_path_, node_options());
-    Replica(pager_of(db), true).release_reads(UINT64_MAX);  // a spare leaves the undo as it is
+    Replica(handle_of(db), true).release_reads(UINT64_MAX);  // a spare leaves the undo as it is
     EXPECT_EQ(contents_of(db.snapshot())["t"], first_rows_);
   }
   a_.emplace(a_path_);
@@ -795,7 +795,7 @@ class WorkThroughTwoFailovers : public Nodes {
         stop_child_at(pause, [&] { EXPECT_THAT(work, FailsWith(Errc::not_primary)); });
     fail_over();
     b().relay.allow_writes(false);
-    a().relay.begin_epoch(3, Confirming::alone);
+    a().relay.begin_term(3, Confirming::alone);
     worker->resume();
     EXPECT_TRUE(worker->succeeds());
     expect_sound(a().db);
@@ -838,9 +838,9 @@ TEST_F(Nodes, APrimaryFreesNothingThatItTookForGarbageAsAStandby) {
   const std::unique_ptr<Child> cleaner = stop_child_at("txn.found_orphan", [&] {
     const Database db = Database::open(b_path_, node_options());
     txn::Engine& engine = Database::State::engine_behind(db);
-    EXPECT_TRUE(caught([&] { engine.cleanup().finish(*engine.pager().lane()); }, Errc::not_primary));
+    EXPECT_TRUE(caught([&] { engine.cleanup().finish(*engine.handle().lane()); }, Errc::not_primary));
   });
-  b().relay.begin_epoch(2, Confirming::alone);
+  b().relay.begin_term(2, Confirming::alone);
   cleaner->resume();
   EXPECT_TRUE(cleaner->succeeds());
 }
@@ -858,11 +858,11 @@ TEST_F(Nodes, TheLatestStateNeedsARoundThatBeganAfterTheReadDid) {
     }
     EXPECT_EQ(contents_of(db.snapshot(Freshness::local()))["t"], first_rows_);
 
-    const uint64_t earlier = node->relay.read_ticket();
+    const uint64_t earlier = node->relay.read_index();
     const uint32_t news = node->relay.await_news(0, 0);
     auto reader = std::async([&] { return node->db.snapshot(Freshness::latest()).point(); });
     ASSERT_TRUE(eventually(
-        [&] { return node->relay.read_ticket() > earlier && node->relay.await_news(news, 0) != news; }));
+        [&] { return node->relay.read_index() > earlier && node->relay.await_news(news, 0) != news; }));
     node->relay.release_reads(earlier);
     EXPECT_EQ(reader.wait_for(10ms), std::future_status::timeout);
     node->relay.release_reads(earlier + 1);
@@ -900,9 +900,9 @@ TEST_F(NodesInDoubt, OneThatWasUndoneStopsLocalReadsOnlyUntilAnyHandleHasHadARou
   fail_over();
   a().confirm_all();
   EXPECT_THAT([&] { (void)open_hasty().snapshot(); }, FailsWith(Errc::busy, "latest"));
-  const uint64_t before = a().relay.read_ticket();
+  const uint64_t before = a().relay.read_index();
   auto rows = std::async(std::launch::async, [&] { return a().rows(); });
-  ASSERT_TRUE(eventually([&] { return a().relay.read_ticket() > before; }));
+  ASSERT_TRUE(eventually([&] { return a().relay.read_index() > before; }));
   a().answer_round();
   EXPECT_EQ(rows.get(), first_rows_);
   EXPECT_EQ(contents_of(open_hasty().snapshot())["t"], first_rows_);
@@ -923,7 +923,7 @@ TEST_F(NodesInDoubt, ACommitThatWasUndoneIsAbsentOnlyAfterARound) {
   EXPECT_THAT([&] { (void)open_hasty().snapshot(); }, FailsWith(Errc::busy, ""));
 
   a().confirm_all();
-  a().relay.release_reads(a().relay.read_ticket() + 1);
+  a().relay.release_reads(a().relay.read_index() + 1);
   EXPECT_EQ(a().rows(), first_rows_);
   EXPECT_EQ(a().rows(), first_rows_);  // with no second round
 }
@@ -957,7 +957,7 @@ TEST_F(Nodes, ALossThatATicketHasShownIsNotReportedAgain) {
 TEST_F(Nodes, ALostTicketWhoseWholeEpochWasUndoneHoldsUpNoCommit) {
   start_quorum();
   a().relay.allow_writes(false);
-  a().relay.begin_epoch(2, Confirming::by_quorum);
+  a().relay.begin_term(2, Confirming::by_quorum);
   a().relay.allow_writes(true);
   a().put_deferred("lost", "1");
   a().relay.allow_writes(false);
@@ -1052,7 +1052,7 @@ TEST_F(Nodes, ALoadSendsThroughTheLogWhatItHadNotPlacedWhenItsDatabaseBecameANod
   primary.sync();
   copy_database(path, dir_.file("d"));
   Node standby(dir_.file("d"));
-  primary.relay.begin_epoch(1, Confirming::alone);
+  primary.relay.begin_term(1, Confirming::alone);
   loader->resume();
   ASSERT_TRUE(loader->succeeds());
   standby.follow(primary);
@@ -1249,7 +1249,7 @@ TEST_F(Nodes, AConsumerIsToldIfACopyGivesItsStandbyAnotherHistory) {
   ASSERT_NE(feed.next(), nullptr);
 
   a().relay.allow_writes(false);
-  b().relay.begin_epoch(2, Confirming::alone);
+  b().relay.begin_term(2, Confirming::alone);
   for (const char* key : {"two", "three"}) put_rows(b().db, "t", {{key, ""}});
   const std::map<PageId, std::string> bodies = b().pages();
   a().relay.begin_copy();
@@ -1360,9 +1360,9 @@ TEST_F(Nodes, AnIncrementHasAFreePageThatACopyPutToUseAsItWas) {
   a().db.update(create);
 
   const TempDir home;
-  replica::CopyReceiver receiver(home.path(), &pager_of(b().db),
+  replica::CopyReceiver receiver(home.path(), &handle_of(b().db),
                                  {b().relay.confirmed(), b().db.snapshot().point().epoch});
-  receiver.take(0, replica::CopySender(pager_of(a().db), a().relay).read(0, {}, 1 << 24).bytes);
+  receiver.take(0, replica::CopySender(handle_of(a().db), a().relay).read(0, {}, 1 << 24).bytes);
   receiver.install_into(b().relay);
   backup(b().db, dir_.file("increment"), {.since = full.next_since, .pace = full_speed});
   restore({dir_.file("full"), dir_.file("increment")}, dir_.file("restored"));
@@ -1382,9 +1382,9 @@ TEST_F(Nodes, AnIncrementHasAPageThatItsBaseLeftOutAndACopyPutToUseAsItWas) {
   for (const char* key : {"one", "two", "three", "four"}) put_rows(a().db, "t", {{key, value}});
 
   const TempDir home;
-  replica::CopyReceiver receiver(home.path(), &pager_of(b().db),
+  replica::CopyReceiver receiver(home.path(), &handle_of(b().db),
                                  {b().relay.confirmed(), b().db.snapshot().point().epoch});
-  receiver.take(0, replica::CopySender(pager_of(a().db), a().relay).read(0, {}, 1 << 24).bytes);
+  receiver.take(0, replica::CopySender(handle_of(a().db), a().relay).read(0, {}, 1 << 24).bytes);
   receiver.install_into(b().relay);
   backup(b().db, dir_.file("increment"), {.since = full.next_since, .pace = full_speed});
   restore({dir_.file("full"), dir_.file("increment")}, dir_.file("restored"));
@@ -1396,7 +1396,7 @@ TEST_F(Nodes, AnIncrementTakesNoTokenForAPositionBeforeItsSession) {
   put_rows(a().db, "t", numbered_rows(200, 100));
   a_.emplace(a_path_);
   put_rows(a().db, "u", first_rows_);
-  const SessionHeader& session = pager_of(a().db).log().region().header();
+  const SessionHeader& session = handle_of(a().db).log().region().header();
   const LogPosition earlier = start_of(session.first_generation) - 64;
   // What another session's token can be by chance.
   const uint64_t token =
@@ -1410,17 +1410,17 @@ TEST_F(Nodes, ASecondArchiverBeginsOnlyOnceTheFirstOnesOpeningIsDurable) {
   Database database = Database::open(path, node_options());
   put_rows(database, "t", first_rows_);
   const std::unique_ptr<Child> first = stop_child_at("flush.before_write", [&] {
-    replica::keep_log_of_lone(pager_of(Database::open(path, node_options())), 1 << 20);
+    replica::keep_log_of_lone(handle_of(Database::open(path, node_options())), 1 << 20);
   });
   const Position opening = database.stats().ordered;
-  replica::keep_log_of_lone(pager_of(database), 1 << 20);
+  replica::keep_log_of_lone(handle_of(database), 1 << 20);
   EXPECT_GE(database.stats().durable, opening);
 }
 
 TEST_F(Nodes, OpenersThatAreKilledAsTheyCopyAKeptLogLeaveNoCopy) {
   const std::string path = dir_.file("c");
   crash_after(path, node_options(), [&](Database& database) {
-    replica::keep_log_of_lone(pager_of(database), 1 << 20);
+    replica::keep_log_of_lone(handle_of(database), 1 << 20);
     put_rows(database, "t", first_rows_);
   });
   fs::permissions(path, fs::perms::owner_read | fs::perms::owner_write);
@@ -1437,7 +1437,7 @@ TEST_F(Nodes, AnArchiverBeginsOnlyOnceARelaysOpeningIsDurable) {
   put_rows(database, "t", first_rows_);
   const std::unique_ptr<Child> relay = stop_child_at("flush.before_write", [&] { Node(path).sync(); });
   const Position opening = database.stats().ordered;
-  replica::keep_log_of_lone(pager_of(database), 1 << 20);
+  replica::keep_log_of_lone(handle_of(database), 1 << 20);
   EXPECT_GE(database.stats().durable, opening);
 }
 

@@ -6,9 +6,9 @@
 #include <fstream>
 
 #include "checkpoint/doubtful_blocks.h"
-#include "log/twin.h"
+#include "handle/handle.h"
+#include "log/second_copy.h"
 #include "operations/fixture.h"
-#include "pager/pager.h"
 
 namespace wharf::test {
 namespace {
@@ -63,7 +63,7 @@ TEST_F(Checkpoints, SessionsThatCommitOnceAndDieDoNotAddUp) {
   EXPECT_EQ(contents_of(path_, options_)["t"].size(), 40);
 }
 
-// Each session leaves a segment that is mostly unused, so an opener soon checkpoints alone. Its pieces could take
+// Each session leaves a segment that is mostly unused, so an opener soon checkpoints alone. Its checkpoint steps could take
 // any room that is free.
 TEST_F(Checkpoints, OfARecoveryStartOnlyOnceTheSideFilesHaveTheirRoom) {
   Shared<std::atomic<uint64_t>> at_checkpoint;
@@ -83,25 +83,25 @@ TEST_F(Checkpoints, OfARecoveryStartOnlyOnceTheSideFilesHaveTheirRoom) {
 
 TEST_F(Checkpoints, ASessionDoesNotAllocateTheWholeFileAgain) {
   load();
-  const Pager pager(path_, options_);
-  EXPECT_GT(pager.log().region()->checkpoint.room.blocks_allocated.load() * options_.geometry.page_bytes,
+  const Handle handle(path_, options_);
+  EXPECT_GT(handle.log().region()->checkpoint.room.blocks_allocated.load() * options_.geometry.page_bytes,
             row_count * 100);
 }
 
 TEST_F(Checkpoints, CountOnNoAllocationThatACompactionHasUndone) {
   load();
-  const Pager pager(path_, options_);
-  const Region& region = pager.log().region();
-  restore_reserve(region, pager.files());
+  const Handle handle(path_, options_);
+  const Region& region = handle.log().region();
+  restore_reserve(region, handle.files());
   const auto& allocated = region->checkpoint.room.blocks_allocated;
   const auto first = static_cast<uint32_t>(allocated.load());
   instrumented::on_step([&, once = true](std::string_view step) mutable {
     if (step != "room.allocated" || !std::exchange(once, false)) return;
     ASSERT_TRUE(try_give_up(region, {first, UINT32_MAX - first}));
     fs::resize_file(path_, uint64_t{first} * region.page_bytes());
-    settle_doubt(region, pager.files());
+    settle_doubt(region, handle.files());
   });
-  grow_ahead(region, pager.files());
+  grow_ahead(region, handle.files());
   instrumented::on_step(nullptr);
   EXPECT_GT(allocated.load(), first);
   EXPECT_GE(fs::file_size(path_), allocated.load() * region.page_bytes());
@@ -109,7 +109,7 @@ TEST_F(Checkpoints, CountOnNoAllocationThatACompactionHasUndone) {
 
 TEST_F(Checkpoints, ThatKeepOldVersionsLeaveTheReserveAlone) {
   load();
-  const Pager witness(path_, options_);
+  const Handle witness(path_, options_);
   Database database = open();
   std::vector<Snapshot> snapshots;
   for (uint64_t turn = 0; turn < 1000; ++turn) {
@@ -125,7 +125,7 @@ TEST_F(Checkpoints, ThatKeepOldVersionsLeaveTheReserveAlone) {
 TEST_F(Checkpoints, TransactionsThatAreOpenTogetherAndCommitInTurnShareTheirStagingSpace) {
   Database database = open();
   const Table table = database.table("t");
-  const Pager witness(path_, options_);
+  const Handle witness(path_, options_);
   std::deque<Transaction> transactions;
   for (uint64_t turn = 0; turn < 300; ++turn)
     transactions.emplace_back(database.begin()).put(table, "k", patterned(20'000, turn));
@@ -137,11 +137,11 @@ TEST_F(Checkpoints, AndManyFillersKeepTheLogWithinItsCap) {
   options_.geometry.segment_bytes = 1 << 20;
   options_.log_bytes_max = 16 << 20;
   const Database database = open();
-  const Pager pager(path_, options_);
-  SegmentFiller filler(pager.log().region(), pager.log().segments());
+  const Handle handle(path_, options_);
+  SegmentFiller filler(handle.log().region(), handle.log().segments());
   for (uint64_t turn = 0; turn < 100; ++turn) {
     put_rows(database, "t", {{"k", patterned(100'000, turn)}});
-    for (int handle = 0; handle < 12; ++handle) filler.step();
+    for (int opener = 0; opener < 12; ++opener) filler.step();
   }
   EXPECT_LE(fs::file_size(path_ + "-commits"),
             options_.log_bytes_max + 2 * segment_stride(options_.geometry.segment_bytes));
@@ -270,7 +270,7 @@ TEST_F(SmallDisk, ThatFillsWhileTheLogHasPutOffItsReserveTakesOverwritesOrAClean
   });
 }
 
-// The crashed session has grown into its spare, so its log had the only room for the next one.
+// The crashed session has grown into its headroom, so its log had the only room for the next one.
 TEST_F(SmallDisk, ThatFillsAfterARecoveryHasEmptiedTheLogTakesAnOverwrite) {
   on_disk("size=24m", [&] {
     crash_after(path_, options_,
@@ -306,7 +306,7 @@ TEST_F(SmallDisk, ThatFillsAfterASparseCopyTakesOverwrites) {
     expect_overwrites_on_a_disk_that_fills();
     struct stat status {};
     ASSERT_EQ(stat(path_.c_str(), &status), 0);
-    EXPECT_GE(status.st_blocks * 512, less_spare(status.st_size, path_));
+    EXPECT_GE(status.st_blocks * 512, less_headroom(status.st_size, path_));
   });
 }
 
@@ -325,7 +325,7 @@ TEST_F(SmallDisk, TakesAnOverwriteThoughAnotherHasFoundRoomInTheLogSinceItsRefus
   on_disk("size=12m", [&] {
     fill_disk();
     const Database database = open();
-    const Pager witness(path_, options_);
+    const Handle witness(path_, options_);
     instrumented::on_step([&](std::string_view step) {
       if (step == "commit.disk_full") witness.log().region()->segments.lacks_space.set(0);
     });
@@ -388,7 +388,7 @@ TEST_P(SmallDiskAndALateCompaction, ThatDiesAfterItsCallLeavesCommitsTheirRoom) 
         Errc::busy, Errc::outcome_unknown);
     compactor.resume();
     ASSERT_TRUE(compactor.is_killed());
-    const Pager witness(path_, options_);
+    const Handle witness(path_, options_);
     EXPECT_GE(witness.files().main().status().allocated / options_.geometry.page_bytes,
               blocks_to_keep(witness.log().region(), {}) * 9 / 10);  // which counts a refused commit too
     fill_disk();
@@ -421,7 +421,7 @@ TEST_F(SmallDisk, HasRoomForThePagesThatAKilledCompactionHadDropped) {
       database.checkpoint();
     }
     for (const auto& row : numbered_rows(3500, 900)) put_rows(database, "new", {row});
-    const Pager witness(path_, options_);
+    const Handle witness(path_, options_);
     const Region& region = witness.log().region();
     const Root root = read_root(witness.files().main(), grid_of(region), newest_root(region)).value();
     EXPECT_GE(witness.files().main().status().allocated,
@@ -524,7 +524,7 @@ class SmallDiskThatIsFull : public SmallDisk {
   uint64_t size_before_ = 0;
 };
 
-TEST_F(SmallDiskThatIsFull, GetsRoomForItsLogFromTheSpare) {
+TEST_F(SmallDiskThatIsFull, GetsRoomForItsLogFromTheHeadroom) {
   on_full_disk([&] { expect_compaction(); });
 }
 
@@ -701,7 +701,7 @@ TEST_F(SmallDisk, WithPartOfItsReserveTakesTheEraseOfALongRangeAfterACrash) {
       fill_disk();
       fill_last_pages(database);
       database.checkpoint();
-      const Pager witness(path_, options_);
+      const Handle witness(path_, options_);
       fs::resize_file(path_,
                       (blocks_to_keep(witness.log().region(), {}) - 32) * options_.geometry.page_bytes);
     });
@@ -888,7 +888,7 @@ TEST_F(SmallDiskThatIsFull, TakesCommitsThatChangeMoreGroupsThanTheReserveHolds)
       compact(database, {.pace = full_speed});
       before_ = contents_of(database.snapshot());
     }
-    size_before_ = less_spare(fs::file_size(path_), path_);
+    size_before_ = less_headroom(fs::file_size(path_), path_);
     fill_disk();
     open().update([](Transaction& txn) {
       for (uint64_t row = 0; row < 600; row += 30) txn.erase(txn.create_table("kept"), key_of(row));
@@ -897,7 +897,7 @@ TEST_F(SmallDiskThatIsFull, TakesCommitsThatChangeMoreGroupsThanTheReserveHolds)
     drop(open(), "old");
     before_.erase("old");
     kill_compactions(2);
-    EXPECT_LT(less_spare(open_and_compact().file_bytes_after, path_), size_before_ * 3 / 4);
+    EXPECT_LT(less_headroom(open_and_compact().file_bytes_after, path_), size_before_ * 3 / 4);
     expect_rows_as_before();
     fs::remove(dir_.file("other"));
   });

@@ -1,11 +1,11 @@
 #include "files/file_header.h"
+#include "handle/handle.h"
 #include "log/scanner.h"
 #include "operations/bad_sector.h"
 #include "operations/fixture.h"
-#include "ops/loose_blocks.h"
-#include "ops/raw_pages.h"
-#include "ops/tolerant_walk.h"
-#include "pager/pager.h"
+#include "ops/salvage/loose_blocks.h"
+#include "ops/salvage/raw_pages.h"
+#include "ops/salvage/tolerant_walk.h"
 #include "platform/instrumented/hooks.h"
 #include "store/root.h"
 #include "tree/catalog.h"
@@ -56,8 +56,8 @@ class Damaged : public testing::Test {
 
   // The pages from the table's root down to the key's leaf, and then its value's if it has any.
   std::vector<PageId> pages_to(const std::string& table, const std::string& key) {
-    Pager pager(path_, tiny_options());
-    const Pager::LanePtr lane = pager.lane();
+    Handle handle(path_, tiny_options());
+    const Handle::LanePtr lane = handle.lane();
     lane->pin(Start::durable);
     const std::vector<tree::TableRecord> tables = tree::list_tables(*lane);
     tree::Path path(*lane, std::ranges::find(tables, table, &tree::TableRecord::name)->root);
@@ -214,12 +214,12 @@ class SalvageOfHalfACheckpoint : public Damaged, public testing::WithParamInterf
         });
         for (const char* name : {"public", "public too"}) put_rows(database, name, {{"notice", "welcome"}});
       }
-      static std::atomic<int> pieces;
+      static std::atomic<int> checkpoint_steps;
       // The catalogue's group comes first. If it is rewritten, it keeps no older version.
-      instrumented::always_choose(replaces_a_table ? "sweep.early_rewrite" : "sweep.small_piece");
+      instrumented::always_choose(replaces_a_table ? "sweep.early_rewrite" : "sweep.small_step");
       instrumented::on_step([](std::string_view step) {
-        if (step == "sweep.rewrites") instrumented::always_choose("sweep.small_piece");
-        if (step == "piece.ordered" && ++pieces == GetParam()) raise(SIGKILL);
+        if (step == "sweep.rewrites") instrumented::always_choose("sweep.small_step");
+        if (step == "checkpoint_step.ordered" && ++checkpoint_steps == GetParam()) raise(SIGKILL);
       });
       database.checkpoint();
     });
@@ -608,7 +608,7 @@ TEST_F(SalvageOfBadSectors, TakesLoosePagesForAMapThatCannotBeRead) {
   put_rows(Database::open(path_, options_), "t", expected_["t"]);
   flatten();
   const Grid sectors(sector_bytes, options_.geometry.segment_bytes);
-  const Copies map = read_root(open_file(path_), sectors, marked_root()).value().map.sheet.copies;
+  const Copies map = read_root(open_file(path_), sectors, marked_root()).value().map.metadata_block.copies;
   const BadSector first(path_, sectors.offset_of_block(map.first));
   const BadSector second(path_, sectors.offset_of_block(map.second));
   EXPECT_THAT(salvage(path_, target_).losses, lists_all_of("t", is_stale));
@@ -768,7 +768,7 @@ class SalvageWithNoHeader : public Damaged {
     });
     crash_after(path_, {}, [&](Database& database) {
       instrumented::on_step([](std::string_view step) {  // or the background might write another root
-        if (step == "piece.before_announce") sleep_forever();
+        if (step == "checkpoint_step.before_announce") sleep_forever();
       });
       change(database, "only in the log");
     });
@@ -890,7 +890,8 @@ TEST_F(Salvage, ListsEveryKeyIfItCannotTellWhetherALargeTransactionLiesOverThem)
   Database::open(path_, {.read_only = true});  // whose close stores it
   spoil(tree::root_page);
   const platform::File file = open_file(path_);
-  spoil(read_root(file, grid, marked_root()).value().trays.sheet.copies);  // and so its mirror
+  spoil(
+      read_root(file, grid, marked_root()).value().delta_buffers.metadata_block.copies);  // and so its mirror
   Line line;
   ASSERT_TRUE(MapReader(file, grid).read(line_place(tree::root_page), line));
   for (const Part& bundle : line.bundles) {  // which may have it whole

@@ -1,4 +1,4 @@
-#include "ops/watch.h"
+#include "ops/watch/watch.h"
 
 #include "api/state.h"
 #include "operations/fixture.h"
@@ -126,16 +126,16 @@ TEST_F(Watch, MissesNothingAcrossACheckpointOrAReopening) {
 
 TEST_F(Watch, ThatIsUnderWayStaysQuietAcrossACheckpointOfOtherLeaves) {
   load(numbered_rows(2000, 100));
-  Pager& pager = Database::State::engine_behind(db()).pager();
-  const auto near = ops::watch_rows(pager, table_, Range::prefix(key_of(5)), LogPosition{position()});
-  const auto far = ops::watch_rows(pager, table_, Range::prefix(key_of(1900)), LogPosition{position()});
+  Handle& handle = Database::State::engine_behind(db()).handle();
+  const auto near = ops::watch_rows(handle, table_, Range::prefix(key_of(5)), LogPosition{position()});
+  const auto far = ops::watch_rows(handle, table_, Range::prefix(key_of(1900)), LogPosition{position()});
   set(key_of(5), "changed");
   db().checkpoint();
   EXPECT_TRUE(near->catch_up());
   EXPECT_FALSE(far->catch_up());
 }
 
-class WatchOfASpare : public Watch {
+class WatchOfARestoredCopy : public Watch {
  protected:
   void SetUp() override {
     Watch::SetUp();
@@ -144,12 +144,12 @@ class WatchOfASpare : public Watch {
     roll_back();
   }
 
-  std::string spare() { return path() + ".spare"; }
-  void roll_back() { restore({path() + ".full"}, spare(), {.replace = true}); }
+  std::string restored() { return path() + ".spare"; }
+  void roll_back() { restore({path() + ".full"}, restored(), {.replace = true}); }
   void take_increment(const std::string& value) {
     set("key", value);
     since_ = backup(db(), path() + value, {.since = since_, .pace = full_speed}).next_since;
-    restore({path() + value}, spare());
+    restore({path() + value}, restored());
   }
 
   // Each kind of watch reports once, and is quiet from there.
@@ -169,26 +169,26 @@ class WatchOfASpare : public Watch {
   Position since_ = 0;
 };
 
-TEST_F(WatchOfASpare, MissesNoIncrement) {
+TEST_F(WatchOfARestoredCopy, MissesNoIncrement) {
   for (int round = 0; round < 12; ++round) {
-    const Position seen = Database::open(spare()).snapshot().position();
+    const Position seen = Database::open(restored()).snapshot().position();
     take_increment(std::to_string(round));
-    expect_possible(round % 2 == 0 ? Database::open(spare()) : open_as_onlooker(spare()), seen);
+    expect_possible(round % 2 == 0 ? Database::open(restored()) : open_as_onlooker(restored()), seen);
   }
 }
 
-TEST_F(WatchOfASpare, MissesNoRollbackOfAFileThatWasClosedOrCrashed) {
+TEST_F(WatchOfARestoredCopy, MissesNoRollbackOfAFileThatWasClosedOrCrashed) {
   const Shared<Position> seen;
   const auto write = [&](Database& writer) {
     put_rows(writer, "main", {{"key", "later"}});
     *seen = writer.snapshot().position();
   };
   for (int round = 0; round < 12; ++round) {
-    for (int crash = 0; crash < 3; ++crash) crash_after(spare(), {}, write);
-    if (round % 2 == 0) Database::open(spare());
+    for (int crash = 0; crash < 3; ++crash) crash_after(restored(), {}, write);
+    if (round % 2 == 0) Database::open(restored());
     roll_back();
-    if (round % 3 == 0) put_rows(Database::open(spare()), "other", {{"key", "value"}});
-    expect_possible(Database::open(spare()), *seen);
+    if (round % 3 == 0) put_rows(Database::open(restored()), "other", {{"key", "value"}});
+    expect_possible(Database::open(restored()), *seen);
   }
 }
 
@@ -206,12 +206,12 @@ TEST_F(Watch, VouchesOnlyForPositionsThatItsLogHas) {
   }
 }
 
-TEST_F(WatchOfASpare, MissesNoChangeOfACopyThatIsPutBack) {
-  const std::string copy = read_file(spare());
-  const Position floor = Database::open(spare()).snapshot().position();
-  put_rows(Database::open(spare()), "main", {{"key", "undone"}});
-  write_file(spare(), copy);
-  Database reader = Database::open(spare());
+TEST_F(WatchOfARestoredCopy, MissesNoChangeOfACopyThatIsPutBack) {
+  const std::string copy = read_file(restored());
+  const Position floor = Database::open(restored()).snapshot().position();
+  put_rows(Database::open(restored()), "main", {{"key", "undone"}});
+  write_file(restored(), copy);
+  Database reader = Database::open(restored());
   put_rows(reader, "other", {{"key", "value"}});
   const Position opened = reader.snapshot().position();
   put_rows(reader, "other", {{"key", "again"}});
@@ -220,9 +220,9 @@ TEST_F(WatchOfASpare, MissesNoChangeOfACopyThatIsPutBack) {
   for (const Position seen : {floor + 8, opened + 8, opened + 16}) expect_possible(reader, seen);
 }
 
-TEST_F(WatchOfASpare, IsQuietAcrossAReopening) {
-  const Position seen = Database::open(spare()).snapshot().position();
-  Database reader = Database::open(spare());
+TEST_F(WatchOfARestoredCopy, IsQuietAcrossAReopening) {
+  const Position seen = Database::open(restored()).snapshot().position();
+  Database reader = Database::open(restored());
   EXPECT_FALSE(wait_for_change(reader, reader.table("main"), {}, seen, 0s));
 }
 
@@ -239,10 +239,10 @@ TEST_P(WatchBesideAGraft, MissesNoEraseAcrossACheckpoint) {
   const auto erase = [&] { change([&](Transaction& transaction) { transaction.erase(table_, key); }); };
   stopped_at("commit.after_order", erase)->kill();  // before it can help with the drain
 
-  Pager& pager = Database::State::engine_behind(db()).pager();
-  txn::Chunker chunker(pager);
-  ASSERT_TRUE(txn::Drain().chunk(*pager.lane(), chunker));
-  pager.checkpoint(pager.deadline());
+  Handle& handle = Database::State::engine_behind(db()).handle();
+  txn::Chunker chunker(handle);
+  ASSERT_TRUE(txn::Drain().chunk(*handle.lane(), chunker));
+  handle.checkpoint(handle.deadline());
   ASSERT_FALSE(db().snapshot().get(table_, key));
   EXPECT_EQ(look(Range::prefix(key), before).kind, Kind::possible);
 }

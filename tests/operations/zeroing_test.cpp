@@ -1,6 +1,6 @@
 // Processes that stop while they fill the log with zeros.
 #include "operations/fixture.h"
-#include "support/pager_of.h"
+#include "support/handle_of.h"
 
 namespace wharf::test {
 namespace {
@@ -72,8 +72,8 @@ TEST(SlowZeroer, LeavesACheckpointThatWaitsForItShowingProgress) {
   Child checkpointer([&] {
     Database database = Database::open(dir.file(), options);
     put_rows(database, "t", {{"k", "v"}});
-    Pager& pager = pager_of(database);
-    const Region& region = pager.log().region();
+    Handle& handle = handle_of(database);
+    const Region& region = handle.log().region();
     Rows rows = numbered_rows(100, 900);
     instrumented::on_step([&](std::string_view step) {
       thread_local std::optional<uint64_t> turn;
@@ -81,7 +81,7 @@ TEST(SlowZeroer, LeavesACheckpointThatWaitsForItShowingProgress) {
         for (const auto& row : std::exchange(rows, {})) put_rows(database, "t", {row});
       } else if (step == "checkpoint.before_reset") {
         Block& block =
-            region->segments.blocks[pager.log().segments().find(generation_of(pager.durable())).value()];
+            region->segments.blocks[handle.log().segments().find(generation_of(handle.durable())).value()];
         while (
             !block.keeper.compare_exchange({block.keeper.load().key, 0}, {UINT32_MAX, region.incarnation()}))
           continue;

@@ -10,8 +10,8 @@ cp -r "$source_folder/examples" .
 
 # A git repository of the source as it is now, committed or not, at file://$work/repository.
 make_repository() {
-  mkdir -p repository/tools
-  cp -r "$source_folder/tools/cli" repository/tools
+  mkdir -p repository
+  cp -r "$source_folder/command" repository
   local part
   for part in CMakeLists.txt CHANGELOG.md LICENSE MANIFEST.in pyproject.toml setup.py package.json package-lock.json \
     .gitignore bindings cmake include src; do

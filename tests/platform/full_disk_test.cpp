@@ -17,7 +17,7 @@ void fill(const std::string& path) {
   close(file);
 }
 
-// The parameter is the length of a hole at the file's end, as a session leaves that has put the spare back lower.
+// The parameter is the length of a hole at the file's end, as a session leaves that has put the headroom back lower.
 class FullXfs : public testing::TestWithParam<uint64_t> {};
 
 TEST_P(FullXfs, TakesErasesFromAClosedDatabase) {
@@ -86,7 +86,7 @@ TEST_F(FullDisk, CheckpointsThoughOthersTookWhatOpensHadLent) {
     };
     put_rows(Database::open("db"), "t", numbered_rows(10, 100));
     fill("filler");
-    fill_at("open.lent_spare");
+    fill_at("open.lent_headroom");
     for (int opens = 0; opens < 10; ++opens)
       EXPECT_THAT([] { Database::open("db"); }, FailsWith(Errc::no_space));
 

@@ -1,9 +1,9 @@
 // On ext4 with no journal, a change to the main file's extents that stays unsynced can cost the whole file.
 #include <atomic>
 
-#include "checkpoint/piece.h"
+#include "checkpoint/checkpoint_step.h"
+#include "handle/handle.h"
 #include "operations/fixture.h"
-#include "pager/pager.h"
 #include "platform/calls.h"
 
 namespace wharf::test {
@@ -43,17 +43,17 @@ TEST(Growth, IsSyncedBeforeTheCommitThatNeedsItIsOrdered) {
 }
 
 TEST(Growth, IsSyncedBeforeACheckpointRests) {
-  expect_sync_between("piece.writes_new_blocks", "sweep.rests", 300);
+  expect_sync_between("checkpoint_step.writes_new_blocks", "sweep.rests", 300);
 }
 
-TEST(Growth, OfTheSpareIsSyncedBeforeTheLastCloseReturns) {
+TEST(Growth, OfTheHeadroomIsSyncedBeforeTheLastCloseReturns) {
   const TempDir dir;
   const auto close = [&] {
-    std::atomic<uint64_t> without_spare = 0, synced = 0;
+    std::atomic<uint64_t> without_headroom = 0, synced = 0;
     instrumented::on_step([&](std::string_view step) {
-      if (step != "close.keeps_spare") return;
-      without_spare = fs::file_size(dir.file()) / 2;
-      fs::resize_file(dir.file(), without_spare);
+      if (step != "close.keeps_headroom") return;
+      without_headroom = fs::file_size(dir.file()) / 2;
+      fs::resize_file(dir.file(), without_headroom);
       synced = 0;
     });
     calls.on_sync = [&](int descriptor) {
@@ -62,8 +62,8 @@ TEST(Growth, OfTheSpareIsSyncedBeforeTheLastCloseReturns) {
         synced = fs::file_size(dir.file());
     };
     put_rows(Database::open(dir.file()), "t", {{"key", "value"}});
-    EXPECT_GT(without_spare, 0);
-    EXPECT_GT(fs::file_size(dir.file()), without_spare);
+    EXPECT_GT(without_headroom, 0);
+    EXPECT_GT(fs::file_size(dir.file()), without_headroom);
     EXPECT_EQ(fs::file_size(dir.file()), synced);
   };
   EXPECT_TRUE(Child(close).succeeds());
@@ -88,19 +88,19 @@ TEST(Growth, FindsTheBlocksOfADeletedLogDurablyFree) {
 TEST(Growth, IsSyncedBetweenACheckpointsRequestsOnlyIfTheFilesDiskSpaceHasChanged) {
   const TempDir dir;
   const auto write = [&] {
-    const Pager pager(dir.file(), {});
-    const Log& log = pager.log();
+    const Handle handle(dir.file(), {});
+    const Log& log = handle.log();
     const OwnSlot slot(log.region());
-    Marks marks(log, pager.files());
+    Marks marks(log, handle.files());
     Appender appender(log, slot);
-    PieceTools tools(log, pager.files(), marks, slot, appender);
+    StepTools tools(log, handle.files(), marks, slot, appender);
     ASSERT_TRUE(tools.fence.try_take(0));
-    Piece piece(tools, pager.deadline());
-    const Extent block{piece.root().end + 1, 1};
+    CheckpointStep checkpoint_step(tools, handle.deadline());
+    const Extent block{checkpoint_step.root().end + 1, 1};
     const std::string bytes(log.region().page_bytes(), 'x');
-    piece.overwrite(block, bytes);
-    piece.sync();
-    log.region()->flush.has_resident.set(1);
+    checkpoint_step.overwrite(block, bytes);
+    checkpoint_step.sync();
+    log.region()->flush.has_flush_thread.set(1);
 
     int naps = 0, syncs = 0;
     bool grows = false;
@@ -112,9 +112,9 @@ TEST(Growth, IsSyncedBetweenACheckpointsRequestsOnlyIfTheFilesDiskSpaceHasChange
     });
     const auto write_until_it_naps = [&] {
       EXPECT_TRUE(eventually([&] {
-        tools.courtesy.begin_step(0);
+        tools.courtesy.begin_slice(0);
         tools.courtesy.note_request(1 << 20);
-        piece.overwrite(block, bytes);
+        checkpoint_step.overwrite(block, bytes);
         return std::exchange(naps, 0) != 0;
       }));
     };

@@ -328,8 +328,8 @@ TEST_F(PlantedInAContainer, TheRealNobodyBecomesAGuestOnceItsLogIsAnUnmappedUser
   Child inside([&] {
     ASSERT_TRUE(enter_());
     const Database database = open();
-    const Pager pager(path_, {});
-    const auto& marks = pager.log().region()->marks;
+    const Handle handle(path_, {});
+    const auto& marks = handle.log().region()->marks;
     EXPECT_EQ(marks.has_guest.load(), 0U);
     raise(SIGSTOP);
     commit(database);
@@ -346,8 +346,8 @@ TEST_F(PlantedInASandbox, OneWhoIsNobodyThereJoinsATeammatesLogAsAGuest) {
   const auto service = holder(bob);
   EXPECT_TRUE(Child([&] {
                 ASSERT_TRUE(try_enter(65534));
-                const Pager pager(path_, {});
-                EXPECT_NE(pager.log().region()->marks.has_guest.load(), 0U);
+                const Handle handle(path_, {});
+                EXPECT_NE(handle.log().region()->marks.has_guest.load(), 0U);
                 expect_to_read_but_not_commit(open());
               }).succeeds());
 }
@@ -356,10 +356,10 @@ TEST_F(PlantedInASandbox, AnArchiverMayHaveATeammatesLogKept) {
   const auto service = holder(bob);
   EXPECT_TRUE(Child([&] {
                 ASSERT_TRUE(try_enter());
-                Pager pager(path_, {});
-                replica::keep_log_of_lone(pager, 1 << 20);
-                replica::keep_log_of_lone(pager, 2 << 20);
-                const auto with_pages = [&] { replica::Recorder(pager).local([](auto& /*draft*/) {}, {}); };
+                Handle handle(path_, {});
+                replica::keep_log_of_lone(handle, 1 << 20);
+                replica::keep_log_of_lone(handle, 2 << 20);
+                const auto with_pages = [&] { replica::Recorder(handle).local([](auto& /*draft*/) {}, {}); };
                 EXPECT_THAT(with_pages, FailsWith(Errc::read_only, "user namespace"));
               }).succeeds());
 }

@@ -6,8 +6,8 @@
 
 #include <fstream>
 
+#include "handle/handle.h"
 #include "operations/fixture.h"
-#include "pager/pager.h"
 #include "platform/calls.h"
 #include "platform/instrumented/hooks.h"
 #include "store/audit.h"
@@ -97,7 +97,8 @@ TEST_F(UnusualHost, AnOnlookerRefusesACommitThatHasOnlyOneCopyUntilAWriterHasOpe
   crash_after(path_, {}, [&](Database& writer) {
     put_rows(writer, "t", {{"key", "old"}});
     instrumented::on_step([&](std::string_view step) {
-      if (step == "flush.before_twin" && read_file(path_ + "-commits").find("newest") != std::string::npos)
+      if (step == "flush.before_second_copy" &&
+          read_file(path_ + "-commits").find("newest") != std::string::npos)
         _exit(0);
     });
     put_rows(writer, "t", {{"key", "the newest value"}});
@@ -215,13 +216,13 @@ TEST_F(UnusualHost, AMonitorThatStaysOpenDoesNotOverrideTheCapOnOldVersions) {
 
 TEST_F(UnusualHost, ProgramsThatNeverCloseLeaveFewSlotsBehind) {
   constexpr uint32_t idle = 100;
-  const Pager pager(path_, {});
-  const Region& region = pager.log().region();
+  const Handle handle(path_, {});
+  const Region& region = handle.log().region();
   std::deque<OwnSlot> slots;
   while (region.slot_count() < idle) slots.emplace_back(region);
   for (int program = 0; program < 100; ++program) {
     Child child([&] {
-      const Pager own(path_, {});
+      const Handle own(path_, {});
       const OwnSlot slot(own.log().region());
       raise(SIGKILL);
     });
@@ -321,7 +322,7 @@ TEST_F(UnusualHost, AReaderLeavesALargeFileInAContainersImageAndFollowsAWriterTh
     EXPECT_EQ(contents_of(reader.snapshot())["t"]["key"], "0");
     EXPECT_FALSE(fs::exists("upper/db"));
     // A mapping would go on showing the lower file once a writer has copied it.
-    EXPECT_FALSE(Pager("merged/db", {.read_only = true}).files().main_mapping().is_allowed());
+    EXPECT_FALSE(Handle("merged/db", {.read_only = true}).files().main_mapping().is_allowed());
     for (int round = 1; round < 5; ++round) {
       put_rows(Database::open("merged/db"), "t", {{"key", std::to_string(round)}});
       EXPECT_EQ(contents_of(reader.snapshot())["t"]["key"], std::to_string(round));

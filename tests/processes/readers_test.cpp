@@ -1,7 +1,7 @@
 // Snapshots that outlive many log resets.
 #include <filesystem>
 
-#include "pager/pager.h"
+#include "handle/handle.h"
 #include "processes/bank.h"
 
 namespace wharf::test {
@@ -39,7 +39,7 @@ class LongReader : public Bank {
   void expect_old_versions_gone_and_their_room_reused(Database& database) const {
     EXPECT_EQ(database.stats().retained_bytes, 0);
     // The file's length also has the room for whatever was in the log, which depends on the timing.
-    const Pager witness(path_, options_);
+    const Handle witness(path_, options_);
     const auto bytes_in_use = [&] {
       return uint64_t{witness.log().region()->checkpoint.room.end.load()} * options_.geometry.page_bytes;
     };

@@ -2,7 +2,7 @@
 #include <algorithm>
 #include <filesystem>
 
-#include "log/twin.h"
+#include "log/second_copy.h"
 #include "processes/bank.h"
 
 namespace wharf::test {

@@ -127,8 +127,8 @@ TEST_F(Store, OverTheCapTheOldestSnapshotExpires) {
 TEST_F(Store, APausedCheckpointerHoldsUpNobodyAndHarmsNothingOnWaking) {
   Rows model = numbered_rows(4000, 40);
   load(model);
-  for (const char* step :
-       {"piece.before_announce", "checkpoint.before_write", "piece.before_order", "piece.ordered"}) {
+  for (const char* step : {"checkpoint_step.before_announce", "checkpoint.before_write",
+                           "checkpoint_step.before_order", "checkpoint_step.ordered"}) {
     db().checkpoint();
     change_rows(db(), model, random_, 4000, 12);
     Child child([&] {
@@ -210,9 +210,9 @@ class Seals : public testing::Test {
     FileHeader header = read_file_header(file).value();
     Root root = read_root(file, grid, header.closed.root).value();
     change(root);
-    const std::vector<char> sheet = encode_root(root, grid);
-    file.write(grid.offset_of_block(header.closed.root.copies.first), sheet);
-    header.closed.root.checksum = checksum(sheet);
+    const std::vector<char> metadata_block = encode_root(root, grid);
+    file.write(grid.offset_of_block(header.closed.root.copies.first), metadata_block);
+    header.closed.root.checksum = checksum(metadata_block);
     write_closed_mark(file, header.identity.database_id, header.closed);
   }
 

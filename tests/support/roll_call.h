@@ -2,15 +2,15 @@
 #pragma once
 
 #include "replica/replica.h"
-#include "support/pager_of.h"
+#include "support/handle_of.h"
 
 namespace wharf {
 
 // Opens its session, as a relay does after a roll call. Any other database is left as it is.
 inline void pass_roll_call(const Database& database) {
-  Pager& pager = pager_of(database);
-  if (node_mode(pager.log().region()) == NodeMode::shut_primary)
-    replica::Replica(pager, /*is_spare=*/true).open_as_primary();
+  Handle& handle = handle_of(database);
+  if (node_mode(handle.log().region()) == NodeMode::shut_primary)
+    replica::Replica(handle, /*is_fallback=*/true).open_as_primary();
 }
 
 inline Database past_roll_call(Database database) {

@@ -1,4 +1,4 @@
-// The pager's interfaces over memory. It is as strict as they allow: an edit copies its page, so that old
+// The handle's interfaces over memory. It is as strict as they allow: an edit copies its page, so that old
 // references go stale, and a page's stamp moves only if it is created or its bytes change.
 #pragma once
 

@@ -6,8 +6,8 @@
 
 #include "files/file_header.h"
 #include "formats/dump.h"
-#include "log/twin.h"
-#include "ops/backup_format.h"
+#include "log/second_copy.h"
+#include "ops/backup/backup_format.h"
 #include "store/root_writer.h"
 #include "txn/large/cleanup.h"
 #include "wharf/feed.h"
@@ -239,8 +239,8 @@ class PlainWriter final : public RootWriter {
   }
 };
 
-// Puts a version of some page in its tray, and spoils that, the sheaf or its reference.
-void add_spoiled_sheaf(PlainWriter& writer, Mutator& mutator) {
+// Puts a version of some page in its delta buffer, and spoils that, the delta run or its reference.
+void add_spoiled_delta_run(PlainWriter& writer, Mutator& mutator) {
   const Grid& grid = writer.grid();
   PageVersions versions{
       {static_cast<PageId>(mutator.below(writer.root().page_limit)),
@@ -248,20 +248,21 @@ void add_spoiled_sheaf(PlainWriter& writer, Mutator& mutator) {
   const uint32_t group = grid.group_of(versions[0].page);
   mutator.change(versions[0].version.delta);
   Buffer bytes;
-  Sheaf sheaf{encode_sheaf(versions, grid, bytes), std::vector<uint64_t>(groups_per_tray(grid) / 64)};
-  sheaf.add(group);
+  DeltaRun delta_run{encode_delta_run(versions, grid, bytes),
+                     std::vector<uint64_t>(groups_per_delta_buffer(grid) / 64)};
+  delta_run.add(group);
   if (mutator.one_in(3)) mutator.change(bytes.span());
-  std::ranges::fill(bytes.extend(grid.offset_of_block(sheaf.blocks(grid)) - sheaf.bytes), '\0');
-  for (uint32_t* copy : {&sheaf.copies.first, &sheaf.copies.second})
+  std::ranges::fill(bytes.extend(grid.offset_of_block(delta_run.blocks(grid)) - delta_run.bytes), '\0');
+  for (uint32_t* copy : {&delta_run.copies.first, &delta_run.copies.second})
     *copy = writer.write(bytes).blocks(grid).first;
-  if (mutator.one_in(2)) mutator.change(mutable_bytes_of(static_cast<SheafRef&>(sheaf)));
-  if (mutator.one_in(3)) sheaf.add(mutator.below(groups_per_tray(grid)));
-  Tray tray = writer.trays().at(tray_of(grid, group));
-  tray.push_back(sheaf);
-  writer.trays().set(tray_of(grid, group), std::move(tray));
+  if (mutator.one_in(2)) mutator.change(mutable_bytes_of(static_cast<DeltaRunRef&>(delta_run)));
+  if (mutator.one_in(3)) delta_run.add(mutator.below(groups_per_delta_buffer(grid)));
+  DeltaBuffer delta_buffer = writer.delta_buffers().at(delta_buffer_of(grid, group));
+  delta_buffer.push_back(delta_run);
+  writer.delta_buffers().set(delta_buffer_of(grid, group), std::move(delta_buffer));
 }
 
-// Spoils a line, a tray, the free blocks or the root, and mends all that leads to it.
+// Spoils a line, a delta buffer, the free blocks or the root, and mends all that leads to it.
 bool fuzz_root(const Samples& samples, Mutator& mutator, const std::string& folder) {
   write_file(folder + "/db", samples.aged);
   const platform::File file = platform::File::open(folder + "/db", platform::Access::write).value();
@@ -279,15 +280,15 @@ bool fuzz_root(const Samples& samples, Mutator& mutator, const std::string& fold
     for (uint64_t count = 1 + mutator.below(100); count > 0; --count)
       writer.release({static_cast<uint32_t>(mutator.below(writer.root().end)), 1});
   } else if (kind == 3) {
-    add_spoiled_sheaf(writer, mutator);
+    add_spoiled_delta_run(writer, mutator);
   }
   closed.root = writer.write_root();
   if (kind == 2) {
-    std::vector<char> sheet = encode_root(writer.root(), grid);
+    std::vector<char> metadata_block = encode_root(writer.root(), grid);
     const size_t end = sizeof(RootHeader) + writer.root().loose.size() * sizeof(Extent);
-    mutator.change(MutableBytes(sheet).first(end).subspan(offsetof(RootHeader, features)));
-    writer.overwrite({closed.root.copies.first, 1}, sheet);
-    closed.root.checksum = checksum(sheet);
+    mutator.change(MutableBytes(metadata_block).first(end).subspan(offsetof(RootHeader, features)));
+    writer.overwrite({closed.root.copies.first, 1}, metadata_block);
+    closed.root.checksum = checksum(metadata_block);
   }
   write_closed_mark(file, header.identity.database_id, closed);
   return exercise(folder + "/db");

@@ -1,6 +1,6 @@
 #include "log_rot.h"
 
-#include "log/twin.h"
+#include "log/second_copy.h"
 #include "world.h"
 
 namespace wharf::sim {
@@ -18,7 +18,7 @@ std::vector<StoredFile*> LogRot::logs() const {
 void LogRot::at_named_step(std::string_view name) {
   if (world_.plan.rot_one_in == 0) return;
   const bool is_ours = world_.scheduler.process().opening;  // standbys and upgrades have recoveries too
-  if (is_ours && name == (copy_ == 0 ? "recovery.lacks_twin" : "recovery.lacks_first_copy"))
+  if (is_ours && name == (copy_ == 0 ? "recovery.lacks_second_copy" : "recovery.lacks_first_copy"))
     is_only_copy_ = true;
   if (is_ours && (name == "recovery.mended" || name == "recovery.tail_was_noted")) is_only_copy_ = false;
   if (is_ours && name == "recovery.begins") may_have_hidden_damage_ = false;

@@ -4,7 +4,7 @@
 
 #include "base/fail.h"
 #include "focus.h"
-#include "log/twin.h"
+#include "log/second_copy.h"
 #include "scenario.h"
 #include "standbys/director.h"
 
@@ -131,7 +131,7 @@ Plan random_plan(uint64_t seed, const std::string& focus) {
     apply_focus(plan, random);
   }
   if (std::ranges::count(plan.targets, "checkpoint.") != 0)
-    plan.targets.insert(plan.targets.end(), {"piece.", "room."});
+    plan.targets.insert(plan.targets.end(), {"checkpoint_step.", "room."});
   return plan;
 }
 

@@ -9,7 +9,7 @@
 #include "api/state.h"
 #include "check/checker.h"
 #include "files/side_names.h"
-#include "pager/pager.h"
+#include "handle/handle.h"
 #include "standbys/director.h"
 #include "store/audit.h"
 #include "tree/catalog.h"
@@ -103,7 +103,7 @@ class Director {
     return true;
   }
 
-  std::optional<Handle> open(bool read_only, bool patient) {
+  std::optional<OpenHandle> open(bool read_only, bool patient) {
     Options options = plan_.options;
     options.read_only = read_only;
     options.read_alone_if_full = read_only && (plan_.thin_disk || world_.random.one_in(2));
@@ -112,30 +112,31 @@ class Director {
     const Attempt attempt{.start = world_.now(), .opening = true};
     world_.trace(read_only ? "opens, read-only" : "opens");
     main_file_is_whole_ = false;
-    std::optional<Handle> handle;
+    std::optional<OpenHandle> opened;
     const Tick called = world_.history.tick();
     Process& process = world_.scheduler.process();
     process.opening = true;
     process.is_barred = read_only && world_.random.one_in(plan_.barred_one_in);
     process.looks_on = process.is_barred || options.read_alone_if_full;
     try {
-      handle = {Database::open(database_path, options), read_only, called};
+      opened = {Database::open(database_path, options), read_only, called};
       created_ = true;
     } catch (const Error& error) {
       require_excuse(world_, error, attempt);
     }
     process.opening = false;
-    process.looks_on = handle && Database::State::engine_behind(handle->database).pager().log().is_followed();
-    process.attached = handle.has_value();
+    process.looks_on =
+        opened && Database::State::engine_behind(opened->database).handle().log().is_followed();
+    process.attached = opened.has_value();
     process.attached_at = world_.now();
-    return handle;
+    return opened;
   }
 
-  void close(std::optional<Handle>& handle) {
+  void close(std::optional<OpenHandle>& opened) {
     const Nanos start = world_.now();
     world_.trace("closes");
     world_.scheduler.process().attached = false;
-    handle.reset();
+    opened.reset();
     const bool looked_on = std::exchange(world_.scheduler.process().looks_on, false);
     const Injector& injector = world_.injector;
     const Process& process = world_.scheduler.process();
@@ -181,12 +182,12 @@ class Director {
   void serve() {
     while (world_.actions_left > 0) {
       const bool read_only = created_ && world_.random.one_in(plan_.read_only_one_in);
-      std::optional<Handle> handle = open(read_only, false);
-      if (!handle) {
+      std::optional<OpenHandle> opened = open(read_only, false);
+      if (!opened) {
         world_.scheduler.sleep(millisecond);
         continue;
       }
-      const auto act = [&] { Client(world_, keys_, *handle).run(); };
+      const auto act = [&] { Client(world_, keys_, *opened).run(); };
       std::list<platform::Thread> threads;
       try {
         for (uint64_t more = world_.random.below(plan_.threads_max); more > 0; --more)
@@ -196,16 +197,16 @@ class Director {
       }
       act();
       threads.clear();
-      close(handle);
+      close(opened);
     }
   }
 
   // An error from before the faults stopped may still be waiting to be reported, so it tries again.
   void check_last_state() {
     for (int attempt = 0; attempt < final_attempts_max; ++attempt) {
-      std::optional<Handle> handle = open(false, true);
-      if (!handle) continue;
-      Client client(world_, keys_, *handle);
+      std::optional<OpenHandle> opened = open(false, true);
+      if (!opened) continue;
+      Client client(world_, keys_, *opened);
       if (client.perform(Action::read_everything) && client.perform(Action::update) &&
           client.perform(Action::checkpoint) && client.perform(Action::read_everything)) {
         world_.upgrades.check_last_state();
@@ -217,14 +218,14 @@ class Director {
 
   // Each page has exactly one owner, and nothing that dead processes were building is left.
   void check_pages() {
-    Pager pager(database_path, plan_.options);
-    const Pager::LanePtr lane = pager.lane();
+    Handle handle(database_path, plan_.options);
+    const Handle::LanePtr lane = handle.lane();
     lane->pin(Start::durable);
     for (const tree::Damage& damage : tree::check(*lane).damage) {
       world_.violate("page ", damage.page, " of ", damage.owner, ": ", damage.cause);
     }
-    const Region& region = pager.log().region();
-    audit_blocks(pager.files().main_reader(), grid_of(region), [&] { return newest_root(region); });
+    const Region& region = handle.log().region();
+    audit_blocks(handle.files().main_reader(), grid_of(region), [&] { return newest_root(region); });
     if (!tree::list_hidden(*lane).empty()) world_.violate("a checkpoint left hidden trees behind");
   }
 

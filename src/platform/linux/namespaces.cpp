@@ -5,8 +5,8 @@
 #include <filesystem>
 #include <sstream>
 
-#include "platform/lifeline.h"
 #include "platform/linux/proc.h"
+#include "platform/liveness_futex.h"
 #include "platform/process.h"
 
 namespace wharf::platform {

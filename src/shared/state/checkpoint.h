@@ -12,15 +12,15 @@ struct RoomState {
   Atomic<uint32_t> groups_wanted;  // at least as many as then have pages
   Atomic<uint32_t> pages_covered;  // those two, once room was allocated for them
   Atomic<uint32_t> groups_covered;
-  Atomic<uint32_t> end;             // above every block that a piece has set out to take
+  Atomic<uint32_t> end;             // above every block that a checkpoint step has set out to take
   Atomic<uint32_t> full_images;     // of a durable root
   Atomic<uint32_t> images_dropped;  // at least as many as that and the groups count though they are gone
   Atomic<uint64_t> blocks_allocated;
   // Hints.
   Counter blocks_at_start;  // what the file had and needed when the session began
   Counter growth_wanted;
-  Counter spare_is_lent;
-  Counter reserve_lent;    // the blocks that went with a spare that was too small
+  Counter headroom_is_lent;
+  Counter reserve_lent;    // the blocks that went with headroom that was too small
   Counter growth_is_slow;  // the sync after the last allocation was
 };
 
@@ -54,7 +54,7 @@ struct alignas(128) CheckpointState {
   Counter
       unplaced_bytes;  // a hint: what placers have left to the log since the last sweep, for want of another
   Counter placer_waits;       // a hint, from one placer to the next; see checkpoint/placer.h
-  Atomic<uint64_t> features;  // each new root takes these on; see Pager::require_features
+  Atomic<uint64_t> features;  // each new root takes these on; see Handle::require_features
 };
 static_assert(sizeof(CheckpointState) == 256);
 

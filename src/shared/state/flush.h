@@ -13,14 +13,14 @@ struct alignas(128) WaiterState {
   Atomic<uint32_t> signal;           // bumped after each flush; waiters spin on it
   AtomicPair<LogPosition> flushing;  // the end of the latest flush, and its round
   Counter waiters;                   // about how many it serves
-  Counter wake_at;                   // when its usher is to wake them
+  Counter wake_at;                   // when its waker is to wake them
   // Each is the last round in which:
-  Counter ushered_round;              // the flusher called for an usher
-  Atomic<uint32_t> usher_round;       // a waiter became that
-  Atomic<uint32_t> woken_round;       // the others were woken ahead
-  Counter crowd_round;                // they were to wake each other
-  Atomic<uint32_t> deputy_round;      // a waiter stayed awake to start the next
-  Atomic<uint32_t> timekeeper_round;  // a waiter undertook to start it
+  Counter round_with_waker;             // the flusher called for a waker
+  Atomic<uint32_t> waker_round;         // a waiter became that
+  Atomic<uint32_t> woken_round;         // the others were woken ahead
+  Counter crowd_round;                  // they were to wake each other
+  Atomic<uint32_t> next_flusher_round;  // a waiter stayed awake to start the next
+  Atomic<uint32_t> timekeeper_round;    // a waiter undertook to start it
   // What they sleep on. Bit 0 is set by each sleeper, and cleared by whoever is about to wake them all.
   using Bell = Atomic<uint32_t>;
   alignas(128) std::array<Bell, 4> early_bells;  // by round, for those who would spin, or pass a wake on
@@ -74,14 +74,14 @@ struct FlushState {
   Atomic<LogPosition> syncing;
   // Where the last synced record starts, for the next flusher to look at. A death leaves an earlier one here.
   Atomic<LogPosition> last_synced_record;
-  // Commits up to here may have nobody left to wait for them. Anyone raises it. See pager/outcomes.h.
+  // Commits up to here may have nobody left to wait for them. Anyone raises it. See handle/outcomes.h.
   Atomic<LogPosition> orphaned;
 
   // Hints.
   alignas(128) LeaseWord turn;
   AtomicPair<> turn_sighted;   // by impatient waiters: the word, and when
-  Counter has_resident;        // set by whoever takes the turn
-  Atomic<uint64_t> called_at;  // when a handle last set out to be the resident
+  Counter has_flush_thread;    // set by whoever takes the turn
+  Atomic<uint64_t> called_at;  // when a handle last set out to be the flush thread
   SpinState spin;
   WaiterState waiters;
   TrafficState traffic;

@@ -23,11 +23,11 @@ struct alignas(128) HistoryState {
   Atomic<uint64_t> looked_at, reseeded_at;  // by the uptime
 };
 
-// pager/death_watch.h.
+// handle/death_watch.h.
 struct alignas(128) CommitterState {
   Atomic<LogPosition> abandoned;  // anyone raises it, before freeing the seat of a handle that is gone
   Atomic<uint32_t> seats_used;    // raised before a handle that may write takes a seat
-  // 0 if free. Otherwise the low half of a handle's incarnation, above the word of its lifeline.
+  // 0 if free. Otherwise the low half of a handle's incarnation, above the word of its liveness futex.
   std::array<Atomic<uint64_t>, limits::slots_max> seats;
   // By the low bits of an incarnation: the seat that it may have. Region::alive spares a system call by it.
   std::array<Atomic<uint32_t>, limits::slots_max> seat_hints;

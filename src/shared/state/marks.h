@@ -15,8 +15,8 @@ struct alignas(128) MarkState {
   // Set for good by whoever finds another file's bytes in the main file (files/overwriting.h). After a death, the next
   // to look sets it.
   Atomic<uint64_t> overwritten;
-  // The pieces that have drawn a tally, and one that the header must have reached (files/overwriting.h). A death leaves
-  // the second lower, so a copy from that piece's time may pass.
+  // The checkpoint steps that have drawn a tally, and one that the header must have reached (files/overwriting.h). A death leaves
+  // the second lower, so a copy from that checkpoint step's time may pass.
   Atomic<uint64_t> tallies_drawn, tally_stored;
   // These two are set for good (files/file_checks.h): by a handle that does not own the log, before it flushes, and by a
   // flush, before it publishes. After a death, the next flush looks again.
@@ -29,7 +29,7 @@ struct alignas(128) MarkState {
   Atomic<uint64_t> tended_in;
   // Raised once a note of the log that goes so far has been synced. A death costs a second sync.
   Atomic<LogPosition> note_synced;
-  // Of the last two pieces, by the parity of their roots' serials (files/overwriting.h). The digest covers the root and the
+  // Of the last two checkpoint steps, by the parity of their roots' serials (files/overwriting.h). The digest covers the root and the
   // block's number, so a sample that is half stored, late or missing matches nothing.
   struct Sample {
     Atomic<uint64_t> block, digest;

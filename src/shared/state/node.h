@@ -12,7 +12,7 @@ struct NodeState {
   // log/node_record.h. Whoever indexes a record raises these to what it says, and if it stops the next one does. Each
   // key is the end of the record that set the value.
   alignas(128) AtomicPair<LogPosition> settings;  // a NodeSettings
-  AtomicPair<LogPosition> epoch;
+  AtomicPair<LogPosition> term;
   // The latest rewrite has made records up to the key. It replaces the commits after the value, which is a position.
   AtomicPair<LogPosition> rewritten;
   Atomic<LogPosition> rewrite_ended;
@@ -21,10 +21,10 @@ struct NodeState {
   // older state. Only the relay lowers it, if the operator makes this node lead without those commits.
   Atomic<CommitNumber> shown_before_copy;
 
-  // Only the relay changes these: the first commit that it last undid, by the cluster's epoch and its digest, and the
-  // numbers that it undid. If another commit of that epoch then comes, this machine was restored with its memory and has
+  // Only the relay changes these: the first commit that it last undid, by the cluster's term and its digest, and the
+  // numbers that it undid. If another commit of that term then comes, this machine was restored with its memory and has
   // given numbers out twice. The last word is then the commit before those, whose tag their tickets have.
-  Atomic<uint64_t> undone_epoch, undone_digest;
+  Atomic<uint64_t> undone_term, undone_digest;
   Atomic<CommitNumber> undone_after, undone_to;
   Atomic<CommitNumber> reused_after;
 
@@ -61,11 +61,11 @@ struct NodeState {
   BellState confirmed_bell;
   std::array<BellState, commit_bell_count> commit_bells;
 
-  // pager/freshness.h. Readers raise the first, and the relay the second.
-  alignas(128) Atomic<uint64_t> read_ticket;
-  Atomic<uint64_t> released_ticket;
+  // handle/freshness.h. Readers raise the first, and the relay the second.
+  alignas(128) Atomic<uint64_t> read_index;
+  Atomic<uint64_t> released_read_index;
   Atomic<uint64_t> overdue_ticket;  // a hint: the last that `role` gave up waiting for
-  // pager/outcomes.h. A reader raises it after a round, which has had the last word on the commits in doubt up to there.
+  // handle/outcomes.h. A reader raises it after a round, which has had the last word on the commits in doubt up to there.
   Atomic<LogPosition> doubts_settled_to;
   BellState readers_bell;
   alignas(128) BellState relay_bell;

@@ -32,7 +32,7 @@ struct alignas(128) SegmentState {
   Counter lacks_space;         // a hint, from whoever last tried to get disk space for segments
   Counter disk_holds;  // a hint, from whoever last opened a generation: how many the disk has room for, or 0
   Counter
-      has_spare;  // from the first opener: the log is new, and the main file has the space for its reserve
+      has_headroom;  // from the first opener: the log is new, and the main file has the space for its reserve
   Atomic<Generation> open_to_commits;  // raised by any committer who finds the reserve whole
   // Entry (generation % generations_max): the generation, and the segment that holds it. Set once for each
   // generation, by the first who is ready to open it and before its first record is ordered.

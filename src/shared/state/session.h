@@ -45,9 +45,9 @@ struct alignas(128) Slot {
   // A position inside the last commit that an owner set out to order. It only grows, and whoever ends an
   // ownership first raises FlushState::orphaned to it.
   Counter ordering;
-  Atomic<uint32_t> lifeline;  // see platform::Lifeline. The kernel writes it too
-  // The lifeline's process namespace, xor the low half of the owner, so that an earlier owner's does not count.
-  Atomic<uint32_t> lifeline_namespace;
+  Atomic<uint32_t> liveness_futex;  // see platform::LivenessFutex. The kernel writes it too
+  // The liveness futex's process namespace, xor the low half of the owner, so that an earlier owner's does not count.
+  Atomic<uint32_t> liveness_futex_namespace;
 
   Atomic<uint64_t> staging;  // this slot's staging buffer, which outlives owners: offset | log2(size)
   // The end of the last record in that buffer, or one of the values in log/staging.cpp.
@@ -70,9 +70,9 @@ struct alignas(128) HandleState {
   Atomic<uint32_t> next_slot_to_probe;
   Atomic<uint64_t> staging_bytes;  // of addresses handed out so far; never taken back
   Atomic<uint64_t> huge_pages;     // raised before each is made, so a death leaves one in small pages
-  // pager/tender.h. Each is 0, or the date at which its holder last made a round.
-  std::array<Atomic<uint64_t>, 4> tenders_posts;
-  Atomic<uint32_t> tenders_wakings;  // of those who hold none
+  // handle/maintenance.h. Each is 0, or the date at which its holder last made a round.
+  std::array<Atomic<uint64_t>, 4> maintenance_posts;
+  Atomic<uint32_t> maintenance_wakings;  // of those who hold none
 };
 
 // shared/page_alarms.h. Watchers set them and committers clear them. A death leaves one that rings for nobody.

@@ -8,7 +8,7 @@ namespace wharf::txn {
 namespace {
 
 [[noreturn]] void fail_not_empty(const Workspace& workspace, Errc code) {
-  fail(code, workspace.pager().path(),
+  fail(code, workspace.handle().path(),
        "a bulk load needs an empty table, and this one has rows; erase them or load another table");
 }
 
@@ -51,7 +51,7 @@ LogPosition BulkLoad::commit() {
     for (const auto& [table, rows] : finished) engine_.cleanup().note_abandoned(workspace_->lane(), rows.id);
     engine_.cleanup().release_abandoned(workspace_->lane());
   });
-  // Through the shared queue, one tree's pages may be pending in another's Aside. So all are stored before any root is
+  // Through the shared queue, one tree's pages may be pending in another's UnpublishedPages. So all are stored before any root is
   // recorded, or whoever frees that tree after a failure would follow what its pages held before.
   for (auto& [id, tree] : trees_) {
     tree.root = tree.builder.finish();
@@ -64,7 +64,7 @@ LogPosition BulkLoad::commit() {
   }
 
   reached("txn.bulk_finished");
-  Deadline deadline = engine_.pager().deadline();
+  Deadline deadline = engine_.handle().deadline();
   workspace_->begin(Mode::writing, Start::ordered);
   for (const auto& [table, rows] : finished) {
     read_as_empty(*workspace_, table, Errc::conflict);

@@ -5,7 +5,7 @@
 #include <map>
 
 #include "tree/builder.h"
-#include "txn/large/aside.h"
+#include "txn/large/unpublished_pages.h"
 
 namespace wharf::txn {
 
@@ -25,8 +25,8 @@ class BulkLoad {
  private:
   struct Tree {
     Tree(Engine& engine, Lane& lane, uint32_t expected_pages, const std::shared_ptr<ImageQueue>& images)
-        : pages(engine, lane, Chunker(engine.pager()), expected_pages, images), builder(lane, pages) {}
-    Aside pages;
+        : pages(engine, lane, Chunker(engine.handle()), expected_pages, images), builder(lane, pages) {}
+    UnpublishedPages pages;
     tree::Builder builder;
     PageId root = 0;  // once it is built
   };
@@ -34,7 +34,7 @@ class BulkLoad {
   Engine& engine_;
   Engine::WorkspacePtr workspace_;
   std::shared_ptr<ImageQueue> images_ =
-      std::make_shared<ImageQueue>(engine_.pager(), engine_.spare_buffers());
+      std::make_shared<ImageQueue>(engine_.handle(), engine_.spare_buffers());
   std::map<uint64_t, Tree> trees_;  // by the id of their table
   Tree* current_ = nullptr;
 };

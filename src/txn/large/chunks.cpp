@@ -16,7 +16,7 @@ constexpr platform::Nanos room_max = platform::millisecond;
 // If others are committing, they get at least as long as the last chunk took. Alone, there is no pause.
 void Chunker::leave_room() {
   const auto others_committed = [&] {
-    return last_commit_ && pager_.log().region()->log.indexed.point().commit != *last_commit_;
+    return last_commit_ && handle_.log().region()->log.indexed.point().commit != *last_commit_;
   };
   if (!has_company_ && !others_committed()) return;
   const platform::Nanos owed = room_owed_ - (platform::now() - last_ended_at_);
@@ -29,7 +29,7 @@ void Chunker::owe_most_room() {
 }
 
 void Chunker::check_interrupt() const {
-  call_.check_interrupted(pager_.path(), "a large transaction to be written");
+  call_.check_interrupted(handle_.path(), "a large transaction to be written");
 }
 
 LogPosition Chunker::commit(Lane& lane, const std::function<void(Chunk&)>& work, bool at_once) {
@@ -51,7 +51,7 @@ LogPosition Chunker::commit(Lane& lane, const std::function<void(Chunk&)>& work,
   const ScopeExit unstretch([&]() noexcept { draft.stretch(false); });
   const auto shrink = [&] {
     if (stretched) {
-      fail(Errc::limit_exceeded, pager_.path(), "one row needs more changes than a commit can hold; ",
+      fail(Errc::limit_exceeded, handle_.path(), "one row needs more changes than a commit can hold; ",
            "use shorter keys, or a larger Geometry::segment_bytes");
     }
     reached("txn.chunk_overflowed");
@@ -60,7 +60,7 @@ LogPosition Chunker::commit(Lane& lane, const std::function<void(Chunk&)>& work,
   };
   // Waiting for room in a small staging buffer keeps flushes short for others. Alone, it only costs a sync for each chunk.
   const uint64_t staging_bytes =
-      last_commit_ && !has_had_company_ ? pager_.log().region().header().segment_bytes / 2 : 0;
+      last_commit_ && !has_had_company_ ? handle_.log().region().header().segment_bytes / 2 : 0;
   const std::optional<LogPosition> end =
       order_edits(lane.committer(), build, deadline(), shrink, staging_bytes);
   last_ended_at_ = platform::now();

@@ -1,7 +1,7 @@
 // Long work, done as many short commits with room for other committers between them.
 #pragma once
 
-#include "pager/pager.h"
+#include "handle/handle.h"
 
 namespace wharf::txn {
 
@@ -37,13 +37,13 @@ class Chunk final : public PageEditor {
 class Chunker {
  public:
   // As a part of a call. A chunk that is ordered is progress, so each may wait for the whole of `patience`.
-  Chunker(Pager& pager, const Deadline& call, platform::Nanos patience)
-      : pager_(pager), call_(call.for_step(patience)), patience_(patience) {}
-  Chunker(Pager& pager, const Deadline& call) : Chunker(pager, call, call.left()) {}
-  explicit Chunker(Pager& pager)
-      : pager_(pager), call_(pager.deadline()), patience_(pager.options().timeout.count()) {}
+  Chunker(Handle& handle, const Deadline& call, platform::Nanos patience)
+      : handle_(handle), call_(call.for_step(patience)), patience_(patience) {}
+  Chunker(Handle& handle, const Deadline& call) : Chunker(handle, call, call.left()) {}
+  explicit Chunker(Handle& handle)
+      : handle_(handle), call_(handle.deadline()), patience_(handle.options().timeout.count()) {}
 
-  uint32_t budget_pages() const { return std::min<uint32_t>(96, pager_.commit_pages_max() / 4); }
+  uint32_t budget_pages() const { return std::min<uint32_t>(96, handle_.commit_pages_max() / 4); }
   // For a chunk of whole pages. Others' commits wait for the flush that it is in, so beside them it is smaller.
   uint32_t whole_pages_max() const {
     return has_company_ ? std::max(budget_pages() / 3, 1U) : budget_pages();
@@ -62,7 +62,7 @@ class Chunker {
  private:
   void leave_room();
 
-  Pager& pager_;
+  Handle& handle_;
   Deadline call_;  // only for its interruption
   platform::Nanos patience_;
   std::optional<CommitNumber> last_commit_;

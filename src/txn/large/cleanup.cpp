@@ -4,7 +4,7 @@
 #include <mutex>
 
 #include "base/hooks.h"
-#include "feed/shelf.h"
+#include "feed/feed_store.h"
 #include "log/node_record.h"
 #include "tree/catalog.h"
 #include "tree/epochs.h"
@@ -68,8 +68,8 @@ void trim_feed(Lane& lane, Chunker& chunker) {
 }
 
 // The call that abandons may have used up its time, or been interrupted.
-Deadline moment_to_abandon(const Pager& pager) {
-  return Deadline(std::min(pager.options().timeout.count() / 8, abandon_patience_max));
+Deadline moment_to_abandon(const Handle& handle) {
+  return Deadline(std::min(handle.options().timeout.count() / 8, abandon_patience_max));
 }
 
 }  // namespace
@@ -78,15 +78,15 @@ Deadline moment_to_abandon(const Pager& pager) {
 // later, so its trees are garbage unless they are in one of that snapshot's layer sets.
 // To a standby every owner looks dead, and its tenure lasts as it becomes the primary. So it must not go by what it finds.
 std::vector<uint64_t> Cleanup::find_garbage(Lane& lane) {
-  const bool is_standby = WriteGate(pager_.log()).is_shut();
+  const bool is_standby = WriteGate(handle_.log()).is_shut();
   lane.pin(Start::ordered);
   const std::vector<tree::HiddenTree> trees = tree::list_hidden(lane, tree::Loans::left_out);
   const std::set<uint64_t> given_up =
       abandoned();  // after the listing, so that it knows of every id used again
-  std::map<Incarnation, bool> done{{tree::HiddenTree::garbage, true}, {pager_.incarnation(), false}};
+  std::map<Incarnation, bool> done{{tree::HiddenTree::garbage, true}, {handle_.incarnation(), false}};
   for (const tree::HiddenTree& hidden : trees) {
     if (done.contains(hidden.owner)) continue;
-    done[hidden.owner] = !pager_.alive(hidden.owner);
+    done[hidden.owner] = !handle_.alive(hidden.owner);
   }
   lane.pin(Start::settled);
   const PublishedSets published = PublishedSets::read(lane);
@@ -97,14 +97,14 @@ std::vector<uint64_t> Cleanup::find_garbage(Lane& lane) {
   }
   std::vector<uint64_t> garbage;
   for (const tree::HiddenTree& hidden : trees) {
-    if (!done[hidden.owner] && (hidden.owner != pager_.incarnation() || !given_up.contains(hidden.id)))
+    if (!done[hidden.owner] && (hidden.owner != handle_.incarnation() || !given_up.contains(hidden.id)))
       continue;
     if (in_use.contains(hidden.id)) continue;
     if (hidden.owner != tree::HiddenTree::garbage) reached("txn.found_orphan");
     garbage.push_back(hidden.id);
   }
   lane.unpin();
-  if (is_standby && !garbage.empty()) fail_not_primary(pager_.path());
+  if (is_standby && !garbage.empty()) fail_not_primary(handle_.path());
   return garbage;
 }
 
@@ -126,7 +126,7 @@ void Cleanup::free_chunk(Lane& lane, Chunker& chunker, std::vector<uint64_t>& ga
 Drain Cleanup::finish(Lane& lane, const Deadline& call) {
   Drain drain(&beats_);
   const std::vector<uint64_t> sets = published_ids(lane);
-  Chunker chunker(pager_, call);
+  Chunker chunker(handle_, call);
   while (drain.chunk(lane, chunker, &sets)) {
   }
   if (caught([&] { trim_feed(lane, chunker); }, Errc::no_space)) expire_feed_in_place(lane, chunker, call);
@@ -145,10 +145,10 @@ Drain Cleanup::finish(Lane& lane, const Deadline& call) {
 // Others' work starts within half of the time, and a chunk of it may wait for the other half.
 void Cleanup::finish_own(Lane& lane, const Deadline& call, uint64_t own) {
   if (sometimes("txn.leave_cleanup_to_others")) return;
-  const bool finished = pager_.errors().attempt("cleanup.finish", [&] {
-    Chunker chunker(pager_, call);
+  const bool finished = handle_.errors().attempt("cleanup.finish", [&] {
+    Chunker chunker(handle_, call);
     const Deadline share = call.for_step(call.left() / 2);
-    Chunker for_others(pager_, share);
+    Chunker for_others(handle_, share);
     std::vector<uint64_t> ahead = published_ids(lane);
     if (const auto place = std::ranges::find(ahead, own); place != ahead.end()) {
       ahead.erase(place, ahead.end());
@@ -170,9 +170,9 @@ void Cleanup::finish_own(Lane& lane, const Deadline& call, uint64_t own) {
 
 Drain Cleanup::drain_below(Lane& lane, const Deadline& call, uint32_t count) {
   Drain drain(&beats_);
-  Chunker chunker(pager_, call, call.left() / 2);
+  Chunker chunker(handle_, call, call.left() / 2);
   while (published_ids(lane).size() >= count && drain.chunk(lane, chunker))
-    call.check(pager_.path(), "earlier large transactions to be merged into their tables");
+    call.check(handle_.path(), "earlier large transactions to be merged into their tables");
   lane.unpin();
   return drain;
 }
@@ -185,9 +185,9 @@ bool Cleanup::make_room(Lane& lane, const Deadline& call) {
     return volumes.empty() ? 0 : volumes.front().after.number;
   };
   bool has_expired = false;
-  pager_.errors().attempt("cleanup.free", [&] {
+  handle_.errors().attempt("cleanup.free", [&] {
     const Deadline share = call.for_step(call.left() / 2);
-    Chunker chunker(pager_, call);
+    Chunker chunker(handle_, call);
     const CommitNumber start = feed_start();
     has_expired = expire_feed_in_place(lane, chunker, share) && feed_start() != start;
   });
@@ -197,9 +197,9 @@ bool Cleanup::make_room(Lane& lane, const Deadline& call) {
 
 bool Cleanup::free_garbage(Lane& lane, const Deadline& call) {
   bool freed = false;
-  pager_.errors().attempt("cleanup.free", [&] {
+  handle_.errors().attempt("cleanup.free", [&] {
     const Deadline share = call.for_step(call.left() / 2);
-    Chunker chunker(pager_, share);
+    Chunker chunker(handle_, share);
     for (std::vector<uint64_t> garbage = find_garbage(lane);
          !garbage.empty() && !(freed && share.passed());) {
       free_chunk(lane, chunker, garbage);
@@ -224,8 +224,8 @@ Cleanup::Drained Cleanup::drain_alone(Lane& lane, Chunker& chunker, const Deadli
 std::optional<platform::Nanos> Cleanup::drain_in_background() {
   if (!drainer_has_work_.compare_exchange(1, 0)) return std::nullopt;
   const Deadline slice(help_time_max);
-  Chunker chunker(pager_, slice, help_time_max);
-  if (drain_alone(*pager_.lane(), chunker, slice) != Drained::until_deadline) return std::nullopt;
+  Chunker chunker(handle_, slice, help_time_max);
+  if (drain_alone(*handle_.lane(), chunker, slice) != Drained::until_deadline) return std::nullopt;
   drainer_has_work_.store(1);
   return 0;
 }
@@ -243,8 +243,8 @@ void Cleanup::help(Lane& lane, const Deadline& call, platform::Nanos transaction
   if (!others_at_work) {
     const diag::InPhase phase(lane.committer().stopwatch(), diag::Phase::large);
     Drained drained = Drained::until_deadline;  // also if a chunk times out
-    pager_.errors().attempt("cleanup.finish", [&] {
-      Chunker chunker(pager_, call, help_patience);
+    handle_.errors().attempt("cleanup.finish", [&] {
+      Chunker chunker(handle_, call, help_patience);
       const Deadline share(std::min({now - transaction_began_at, help_time_max, call.left() / 2}));
       drained = drain_alone(lane, chunker, share);
       worked = drained != Drained::nothing;
@@ -267,7 +267,7 @@ void Cleanup::help(Lane& lane, const Deadline& call, platform::Nanos transaction
 }
 
 tree::HiddenTree Cleanup::add_hidden(Lane& lane, PageEditor& pages, PageId root, uint64_t id_min) {
-  tree::HiddenTree hidden = tree::add_hidden(pages, root, pager_.incarnation(), id_min);
+  tree::HiddenTree hidden = tree::add_hidden(pages, root, handle_.incarnation(), id_min);
   const std::lock_guard lock(mutex_);
   uint64_t& lowest = lowest_ids_.try_emplace(lane.committer().tenure(), hidden.id).first->second;
   lowest = std::min(lowest, hidden.id);
@@ -276,7 +276,7 @@ tree::HiddenTree Cleanup::add_hidden(Lane& lane, PageEditor& pages, PageId root,
 
 void Cleanup::note_abandoned(Lane& lane, uint64_t hidden_id) noexcept {
   const std::lock_guard lock(mutex_);
-  pager_.errors().attempt("cleanup.abandon", [&] {
+  handle_.errors().attempt("cleanup.abandon", [&] {
     WriteGate::Tenure& tenure = abandoned_[hidden_id];
     tenure = std::max(tenure, lane.committer().tenure());
   });
@@ -284,7 +284,7 @@ void Cleanup::note_abandoned(Lane& lane, uint64_t hidden_id) noexcept {
 
 void Cleanup::release_abandoned(Lane& lane) noexcept {
   if (disown_abandoned(lane)) {
-    free_garbage(lane, moment_to_abandon(pager_));
+    free_garbage(lane, moment_to_abandon(handle_));
   } else {
     reached("txn.disowns_later");
     std::ignore = disowner_.try_nudge();  // with no thread, the handle's later commits free them
@@ -304,13 +304,13 @@ std::set<uint64_t> Cleanup::abandoned() {
 
 // Returns whether all that were abandoned are garbage now, or gone. Only find_garbage can tell which may be.
 bool Cleanup::disown_abandoned(Lane& lane) {
-  if (WriteGate(pager_.log()).is_shut()) return false;
+  if (WriteGate(handle_.log()).is_shut()) return false;
   bool all = false;
-  pager_.errors().attempt("cleanup.abandon", [&] {
+  handle_.errors().attempt("cleanup.abandon", [&] {
     const std::set<uint64_t> noted = abandoned();
     const std::vector<uint64_t> garbage = find_garbage(lane);
-    const Deadline moment = moment_to_abandon(pager_);
-    Chunker chunker(pager_, moment);
+    const Deadline moment = moment_to_abandon(handle_);
+    Chunker chunker(handle_, moment);
     size_t kept = 0;
     for (auto first = noted.begin(), next = first; first != noted.end(); first = next) {
       std::vector<uint64_t> settled;
@@ -319,7 +319,7 @@ bool Cleanup::disown_abandoned(Lane& lane) {
         settled.clear();
         do {
           std::optional<tree::HiddenTree> hidden = tree::find_hidden(pages, *next);
-          if (hidden && hidden->owner == pager_.incarnation()) {
+          if (hidden && hidden->owner == handle_.incarnation()) {
             if (!std::ranges::binary_search(garbage, *next)) continue;
             hidden->owner = tree::HiddenTree::garbage;
             tree::update_hidden(pages, *hidden);
@@ -338,7 +338,7 @@ bool Cleanup::disown_abandoned(Lane& lane) {
 }
 
 std::optional<platform::Nanos> Cleanup::retry_disowning() {
-  if (abandoned().empty() || disown_abandoned(*pager_.lane())) return std::nullopt;
+  if (abandoned().empty() || disown_abandoned(*handle_.lane())) return std::nullopt;
   return disown_retry_interval;
 }
 

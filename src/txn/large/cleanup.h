@@ -20,11 +20,11 @@ class Cleanup {
  public:
   // `beats` is shared by all processes. Each raises it before a chunk, and helps only while it stands still,
   // so one that stops is replaced at the next look. A lost count costs at most a wasted chunk.
-  Cleanup(Pager& pager, platform::Counter& beats) : pager_(pager), beats_(beats) {}
+  Cleanup(Handle& handle, platform::Counter& beats) : handle_(handle), beats_(beats) {}
 
   // Does everything that is outstanding at the time of the call, but for layers that are stuck. The result has those.
   Drain finish(Lane& lane, const Deadline& call);
-  Drain finish(Lane& lane) { return finish(lane, pager_.deadline()); }
+  Drain finish(Lane& lane) { return finish(lane, handle_.deadline()); }
   // For a commit that has left work: the layer set whose directory is `own`, or garbage from that id on. It
   // finishes that, and others' work only within the call's time. It gives no Error.
   void finish_own(Lane& lane, const Deadline& call, uint64_t own);
@@ -63,7 +63,7 @@ class Cleanup {
   std::optional<platform::Nanos> retry_disowning();
   std::optional<platform::Nanos> drain_in_background();
 
-  Pager& pager_;
+  Handle& handle_;
   platform::Counter& beats_;
   platform::Counter next_look_at_{};
   Sighting last_beat_;
@@ -72,9 +72,9 @@ class Cleanup {
   std::map<uint64_t, WriteGate::Tenure>
       abandoned_;  // and not known to be garbage yet, with the tenure that made each
   std::map<WriteGate::Tenure, uint64_t> lowest_ids_;  // of this handle's trees
-  Worker disowner_{pager_.errors(), "cleanup.abandon", [this] { return retry_disowning(); }};
+  Worker disowner_{handle_.errors(), "cleanup.abandon", [this] { return retry_disowning(); }};
   platform::Atomic<uint32_t> drainer_has_work_{};
-  Worker drainer_{pager_.errors(), "cleanup.finish", [this] { return drain_in_background(); }};
+  Worker drainer_{handle_.errors(), "cleanup.finish", [this] { return drain_in_background(); }};
 };
 
 }  // namespace wharf::txn

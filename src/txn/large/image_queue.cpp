@@ -28,7 +28,7 @@ void ImageQueue::add(NewImage image, const Caller& caller) {
   const uint64_t bytes = image.pages.size() * (queued_.size() + 1);
   queued_.push_back(std::move(image));
   reached("txn.queued_image");
-  if (bytes >= uint64_t{segments_per_piece} * pager_.log().region().header().segment_bytes ||
+  if (bytes >= uint64_t{segments_per_step} * handle_.log().region().header().segment_bytes ||
       sometimes("place.small_piece"))
     send(caller, bytes >= threaded_bytes_min || sometimes("place.in_background"));
 }
@@ -53,15 +53,15 @@ void ImageQueue::send(const Caller& caller, bool in_background) {
   collect(caller);
   sent_.swap(queued_);
   if (!is_open()) return;
-  has_failed_ = !pager_.errors().attempt("place.prepare", [&] {
-    if (!placer_) placer_ = pager_.placer();
+  has_failed_ = !handle_.errors().attempt("place.prepare", [&] {
+    if (!placer_) placer_ = handle_.placer();
     placer_->prepare(sent_, caller.bytes_to_come, caller.deadline());
   });
   if (has_failed_) return;
   const auto place = [this] {
-    sending_failed_ = !pager_.errors().attempt("place.piece", [this] { placer_->place(sent_); });
+    sending_failed_ = !handle_.errors().attempt("place.piece", [this] { placer_->place(sent_); });
   };
-  if (!in_background || !pager_.errors().attempt("place.thread", [&] { thread_.emplace(place); })) place();
+  if (!in_background || !handle_.errors().attempt("place.thread", [&] { thread_.emplace(place); })) place();
 }
 
 void ImageQueue::collect(const Caller& caller) {

@@ -2,7 +2,7 @@
 // piece's worth while the caller builds the next.
 #pragma once
 
-#include "pager/pager.h"
+#include "handle/handle.h"
 #include "txn/spare_buffers.h"
 
 namespace wharf::txn {
@@ -17,12 +17,12 @@ class ImageQueue {
     std::function<void(PageId, ByteSpan)> log_body;  // for each page that cannot be placed
   };
 
-  ImageQueue(Pager& pager, SpareBuffers& spares)
-      : pager_(pager), spares_(spares), grid_(grid_of(pager.log().region())) {}
+  ImageQueue(Handle& handle, SpareBuffers& spares)
+      : handle_(handle), spares_(spares), grid_(grid_of(handle.log().region())) {}
   ~ImageQueue();
 
   const Grid& grid() const { return grid_; }
-  bool is_open() const { return !has_failed_ && Placer::may_place(pager_.log().region()); }
+  bool is_open() const { return !has_failed_ && Placer::may_place(handle_.log().region()); }
   Buffer blank_pages();  // for one group
 
   void add(NewImage image, const Caller& caller);
@@ -34,7 +34,7 @@ class ImageQueue {
   void send(const Caller& caller, bool in_background);
   void collect(const Caller& caller);
 
-  Pager& pager_;
+  Handle& handle_;
   SpareBuffers& spares_;
   Grid grid_;
   bool has_failed_ = false;

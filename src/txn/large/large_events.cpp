@@ -27,17 +27,17 @@ void LargeEvents::Spool::spill() {
   if (owner_.pieces_left_-- == 0) throw Changes::TooMany{};
   reached("feed.wrote_piece_aside");
   const uint32_t body_bytes = owner_.workspace_.lane().body_bytes();
-  tree::Value value = tree::write_value(owner_.aside(), body_bytes, feed::piece_key_bytes, rest, false);
+  tree::Value value = tree::write_value(owner_.unpublished(), body_bytes, feed::piece_key_bytes, rest, false);
   value.local = local_bytes_.emplace_back(value.local);
   pieces.push_back(value);
   rest.clear();
 }
 
 // The workspace's lane changes as it advances.
-Aside& LargeEvents::aside() {
-  if (!aside_) aside_.emplace(engine_, workspace_.lane(), chunker_);
-  aside_->use(workspace_.lane());
-  return *aside_;
+UnpublishedPages& LargeEvents::unpublished() {
+  if (!unpublished_) unpublished_.emplace(engine_, workspace_.lane(), chunker_);
+  unpublished_->use(workspace_.lane());
+  return *unpublished_;
 }
 
 void LargeEvents::catch_up(const std::vector<size_t>& changed) {
@@ -58,7 +58,7 @@ void LargeEvents::write_events() {
   plan_ = Plan::nothing;
   first_note_ = workspace_.reads().keys.size();
   if (!view.catalog.has_feed()) return;
-  const uint64_t keep_bytes = view.catalog.shelf(view.pages).settings.keep_bytes;
+  const uint64_t keep_bytes = view.catalog.feed_store(view.pages).settings.keep_bytes;
   Changes changes(view, workspace_.writes(), keep_bytes / 16 * 15,
                   workspace_.notes_reads() ? &workspace_.reads() : nullptr);
   if (!changes.are_any()) return;
@@ -99,13 +99,13 @@ void LargeEvents::write_corrections(const std::vector<size_t>& changed) {
 // What is left in memory must fit in the publishing commit.
 void LargeEvents::settle(Spool& spool) {
   if (spool.rest.size() > size_t{pages_in_share()} * workspace_.lane().body_bytes()) spool.spill();
-  if (aside_) aside().sync();
+  if (unpublished_) unpublished().sync();
 }
 
 bool LargeEvents::prepare(const View& now, const std::vector<size_t>& changed) {
   if (now.catalog.feed_settings_version() != settings_version_) return false;
   if (plan_ != Plan::append) return true;
-  shelf_ = now.catalog.shelf(now.pages);
+  feed_store_ = now.catalog.feed_store(now.pages);
   feed::EventBuffer last;
   Changes changes(now, workspace_.writes(), uint64_t{2} * pages_in_share() * now.pages.body_bytes());
   try {
@@ -122,20 +122,20 @@ bool LargeEvents::prepare(const View& now, const std::vector<size_t>& changed) {
 
 void LargeEvents::publish(PageEditor& pages) {
   if (plan_ == Plan::nothing) return;
-  const feed::Signature signature = sign(workspace_.lane().committer(), engine_.pager().options());
+  const feed::Signature signature = sign(workspace_.lane().committer(), engine_.handle().options());
   if (plan_ == Plan::restart_feed) return feed::start_after(pages, signature);
-  if (aside_) aside_->spend(pages);
-  feed::append(pages, shelf_, signature,
+  if (unpublished_) unpublished_->spend(pages);
+  feed::append(pages, feed_store_, signature,
                {.before = corrections_.value().pieces, .events = middle_, .after = events_.value().pieces});
 }
 
 void LargeEvents::note_published() noexcept {
-  if (aside_) aside_->note_spent();
+  if (unpublished_) unpublished_->note_spent();
 }
 
 void LargeEvents::abandon() noexcept {
-  if (aside_) aside_->give_up();
-  aside_.reset();
+  if (unpublished_) unpublished_->give_up();
+  unpublished_.reset();
   corrections_.reset();
   events_.reset();
 }

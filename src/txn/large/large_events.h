@@ -5,7 +5,7 @@
 #include <deque>
 
 #include "txn/changes.h"
-#include "txn/large/aside.h"
+#include "txn/large/unpublished_pages.h"
 
 namespace wharf::txn {
 
@@ -46,10 +46,10 @@ class LargeEvents {
   void write_events();
   void write_corrections(const std::vector<size_t>& changed);
   uint32_t pages_in_share() const {
-    return engine_.pager().commit_pages_max() / 16;
+    return engine_.handle().commit_pages_max() / 16;
   }  // of the publishing commit
   void settle(Spool& spool);
-  Aside& aside();
+  UnpublishedPages& unpublished();
 
   Engine& engine_;
   Workspace& workspace_;
@@ -60,11 +60,11 @@ class LargeEvents {
   size_t first_note_ = 0;
   size_t piece_bytes_ = 0;
   size_t pieces_left_ = 0;
-  std::optional<Aside> aside_;
+  std::optional<UnpublishedPages> unpublished_;
   std::optional<Spool> corrections_;
   std::optional<Spool> events_;
   // Of one build.
-  feed::Shelf shelf_;
+  feed::FeedStore feed_store_;
   std::string middle_;
 };
 

@@ -15,7 +15,7 @@
 #include <span>
 #include <vector>
 
-#include "pager/pager.h"
+#include "handle/handle.h"
 #include "tree/cursor.h"
 #include "tree/published_sets.h"
 #include "txn/key_range.h"

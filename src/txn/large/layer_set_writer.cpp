@@ -7,7 +7,7 @@
 #include "tree/value_pages.h"
 #include "tree/writer.h"
 #include "txn/apply.h"
-#include "txn/large/aside.h"
+#include "txn/large/unpublished_pages.h"
 
 namespace wharf::txn {
 namespace {
@@ -219,11 +219,11 @@ void LayerSetWriter::build_small_trees() {
 
 bool LayerSetWriter::build_aside(const Plan& plan) {
   // Advancing with reads to compare swaps the workspace's lane for another, so the pages need their own.
-  Pager& pager = workspace_.pager();
-  const Pager::LanePtr own =
-      workspace_.reads().keys.empty() ? Pager::LanePtr(nullptr, {&pager}) : workspace_.second_lane();
+  Handle& handle = workspace_.handle();
+  const Handle::LanePtr own =
+      workspace_.reads().keys.empty() ? Handle::LanePtr(nullptr, {&handle}) : workspace_.second_lane();
   Lane& lane = own ? *own : workspace_.lane();
-  Aside pages(engine_, lane, chunker_, plan.pages + 1);
+  UnpublishedPages pages(engine_, lane, chunker_, plan.pages + 1);
   pages.acquire_expected();
   if (!still_holds()) return false;
   tree::Builder builder(lane, pages);
@@ -315,7 +315,7 @@ bool LayerSetWriter::publish(PageEditor& pages, const View& now,
                                        .names_root = names_.root,
                                        .table_count = static_cast<uint32_t>(table_count),
                                        .names_id = names_.id,
-                                       .owner = engine_.pager().incarnation()};
+                                       .owner = engine_.handle().incarnation()};
   published.write(pages);
   events_.publish(pages);
   return true;

@@ -75,8 +75,8 @@ struct Claims::Shared {
   Seat seats[seat_count];
 };
 
-Claims::Claims(Pager& pager, MutableBytes shared)
-    : pager_(pager),
+Claims::Claims(Handle& handle, MutableBytes shared)
+    : handle_(handle),
       shared_(*reinterpret_cast<Shared*>(shared.data())),
       first_buffers_(shared.subspan(sizeof(Shared))) {
   static_assert(sizeof(Shared::Seat) == 64);
@@ -86,7 +86,7 @@ Claims::Claims(Pager& pager, MutableBytes shared)
 MutableBytes Claims::keys_in(uint32_t seat) const {
   if (const uint64_t word = shared_.seats[seat].buffer.load(); word != 0) {
     const uint64_t size = uint64_t{1} << (word & size_bits_mask);
-    return {pager_.log().region().staging((word & ~size_bits_mask) / 8, size), size};
+    return {handle_.log().region().staging((word & ~size_bits_mask) / 8, size), size};
   }
   const size_t bytes = first_buffers_.size() / seat_count;
   return first_buffers_.subspan(seat * bytes, bytes);
@@ -94,7 +94,7 @@ MutableBytes Claims::keys_in(uint32_t seat) const {
 
 // It may be less than was asked for: at the limit, or on a full disk.
 MutableBytes Claims::room_for_keys(uint32_t seat, size_t bytes) {
-  const Region& region = pager_.log().region();
+  const Region& region = handle_.log().region();
   const uint64_t size =
       std::min(std::bit_ceil(bytes), std::bit_floor(buffer_segments_max * region.header().segment_bytes));
   if (const size_t held = keys_in(seat).size(); bytes > held && size > held) {
@@ -136,7 +136,7 @@ std::optional<Claims::Held> Claims::claim(uint32_t slot, const ReadSet& reads, B
   seat.summary.set(keys.summary());
   seat.began_at.set(number_of(began_at));
   seat.duration.set(duration);
-  seat.owner.set(pager_.incarnation());
+  seat.owner.set(handle_.incarnation());
   seat.slot.store(slot, std::memory_order_relaxed);
   seat.thread.set(platform::thread_tag());
   const uint32_t state = (seat.state.load() + 1) | 1;
@@ -233,13 +233,13 @@ void Claims::await_end(Held claim, const Deadline& deadline, diag::Stopwatch& st
     const platform::Nanos left = time_left(claim, now);
     if (left == 0) return;
     const bool gives_up = deadline.passed();
-    if ((gives_up || now - began >= liveness_interval) && !pager_.alive(seat.owner.get())) {
+    if ((gives_up || now - began >= liveness_interval) && !handle_.alive(seat.owner.get())) {
       reached("txn.claim_of_dead_holder");
       return release(claim);
     }
     const char* const what = "a transaction that has priority on the same keys";
-    deadline.check_interrupted(pager_.path(), what);
-    if (gives_up) deadline.check(pager_.path(), what, ", in ", describe_line(pager_.diag(), holder));
+    deadline.check_interrupted(handle_.path(), what);
+    if (gives_up) deadline.check(handle_.path(), what, ", in ", describe_line(handle_.diag(), holder));
     stopwatch.waits_for(holder);
     seat.has_waiters.store(1, std::memory_order_relaxed);
     platform::futex_wait(seat.state, claim.state, deadline.nap(std::min(left, liveness_interval)));

@@ -13,7 +13,7 @@
 
 #include <array>
 
-#include "pager/pager.h"
+#include "handle/handle.h"
 #include "shared/sighting.h"
 #include "txn/priority/claim_keys.h"
 
@@ -44,12 +44,12 @@ class Claims {
   };
 
   // `shared` is divided among the seats. A claim that needs more gets a buffer at the end of the shared file.
-  Claims(Pager& pager, MutableBytes shared);
+  Claims(Handle& handle, MutableBytes shared);
 
   // Claims `reads` in place of `earlier`, for the transaction in that slot. There may be no room.
   std::optional<Held> claim(uint32_t slot, const ReadSet& reads, Breadth breadth, LogPosition began_at,
                             platform::Nanos duration, std::optional<Held> earlier);
-  const ErrorLog& errors() const { return pager_.errors(); }
+  const ErrorLog& errors() const { return handle_.errors(); }
   bool holds(Held claim) const;
   // Starts the claim's duration again, unless it has ended.
   std::optional<Held> renew(Held claim);
@@ -80,7 +80,7 @@ class Claims {
   void share_sighting(Held claim, platform::Nanos now);
   void await_end(Held claim, const Deadline& deadline, diag::Stopwatch& stopwatch);
 
-  Pager& pager_;
+  Handle& handle_;
   Shared& shared_;
   MutableBytes first_buffers_;
   std::array<Sighting, seat_count> sightings_{};

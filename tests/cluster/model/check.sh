@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Searches every state of failover.pml or lagging.pml. A search with no mistake must hold, and one with a mistake must not.
 #   check.sh quick | all                                          the searches of that name in searches.txt
-#   check.sh MISTAKE EPOCHS COMMITS LOSSES MEMORY CHANGES CLIENTS     one search; MISTAKE is 0 for none
+#   check.sh MISTAKE Terms COMMITS LOSSES MEMORY CHANGES CLIENTS     one search; MISTAKE is 0 for none
 #   check.sh MISTAKE PROMOTIONS COMMITS LOSSES CLOCKS             the same of lagging.pml
 # JOBS says how many run at once. One may take 3.5 GB.
 set -euo pipefail

@@ -1,5 +1,5 @@
 // What clients were told, checked against the promises. It goes by the values that they wrote, each of which is
-// unique, and knows nothing of epochs, digests or quorums.
+// unique, and knows nothing of terms, digests or quorums.
 #pragma once
 
 #include <set>
@@ -33,7 +33,7 @@ class Checker {
   // How many commits anybody has been shown. A fresh read must see as many as there were when it began.
   uint64_t known() const { return order_.size(); }
 
-  // A host that leads the newest epoch will give every other its own log.
+  // A host that leads the newest term will give every other its own log.
   void leads(const StandIn& engine) const {
     const uint64_t last = known();
     if (last == 0 || (engine.last().number >= last && has(last, engine.value_of(last)))) return;

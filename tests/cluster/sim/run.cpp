@@ -10,12 +10,12 @@ namespace {
 constexpr Time fault_span = 12s;
 constexpr size_t waiting_clients_max = 40;  // of each kind, on one host
 
-// Some seeds are given to orders of events that a free mixture of faults seldom reaches, since they need sessions
+// Some seeds are given to orders of events that a free mixture of faults seldom reaches, since they need runs
 // that outlast one fault after another.
-enum class Focus { none, elections, old_disks, restores, spares, resumptions };
+enum class Focus { none, elections, old_disks, restores, fallbacks, resumptions };
 
 Focus focus_of(uint64_t seed) {
-  if (seed % 8 == 1) return Focus::spares;
+  if (seed % 8 == 1) return Focus::fallbacks;
   if (seed % 16 == 2) return Focus::resumptions;
   if (seed % 8 == 3) return Focus::elections;
   if (seed % 8 == 5) return Focus::old_disks;
@@ -59,17 +59,18 @@ class Run {
     fault_gap_max_ = random_.pick<Time>({150ms, 600ms, 2s});
     client_gap_max_ = random_.pick<Time>({20ms, 100ms, 800ms});
     ambush_odds_ = random_.pick<uint64_t>({0, 12, 4});
-    if (focus_of(seed) == Focus::elections) focus_on({&Run::depose, &Run::raise_epoch});
+    if (focus_of(seed) == Focus::elections) focus_on({&Run::depose, &Run::raise_term});
     if (focus_of(seed) == Focus::old_disks) focus_on({&Run::depose, &Run::put_back_disk});
     if (focus_of(seed) == Focus::restores) focus_on({&Run::depose, &Run::restore});
     if (focus_of(seed) == Focus::resumptions) {
       focus_on({&Run::cut_links_and_etcd, &Run::restore_after_report});
       ambush_odds_ = 0;
     }
-    hands_over_ = focus_of(seed) == Focus::spares && seed / 8 % 2 == 0;
-    if (focus_of(seed) == Focus::spares) focus_on({&Run::pause_relay, &Run::restore, &Run::leave_with_spare});
+    hands_over_ = focus_of(seed) == Focus::fallbacks && seed / 8 % 2 == 0;
+    if (focus_of(seed) == Focus::fallbacks)
+      focus_on({&Run::pause_relay, &Run::restore, &Run::leave_with_fallback});
     if (!hands_over_) return;
-    focus_on({&Run::leave_with_spare});
+    focus_on({&Run::leave_with_fallback});
     ambush_odds_ = 0;
   }
 
@@ -84,7 +85,7 @@ class Run {
     mend();
     check_recovery();
 
-    counts_["epochs"] = world_.record().epoch;
+    counts_["epochs"] = world_.record().term;
     for (const auto& [name, host] : world_.hosts) {
       counts_["commits"] += host.commits_acknowledged;
       counts_["fresh reads"] += host.reads_answered;
@@ -188,10 +189,10 @@ class Run {
     return true;
   }
 
-  bool strike_spare(Host& host) {
-    if (!host.spare) return false;
-    if (random_.one_in(2)) return pause_alone(host, spare_of(host.name));
-    world_.kill_spare(host);
+  bool strike_fallback(Host& host) {
+    if (!host.fallback) return false;
+    if (random_.one_in(2)) return pause_alone(host, fallback_of(host.name));
+    world_.kill_fallback(host);
     return true;
   }
 
@@ -247,14 +248,14 @@ class Run {
   bool another_has_forgotten(const Host& host) const {
     if (forgetful_ == nullptr || forgetful_ == &host) return false;
     const Status status = forgetful_->node ? forgetful_->node->status() : Status();
-    return !status.sure || status.session <= sessions_when_forgotten_;
+    return !status.sure || status.run <= runs_when_forgotten_;
   }
 
   // One host at a time may have forgotten what it had synced, and never the only voter.
   bool may_forget(Host& host) {
     if (is_mended_ || world_.record().voters.size() < 2 || another_has_forgotten(host)) return false;
     forgetful_ = &host;
-    sessions_when_forgotten_ = world_.record().sessions;
+    runs_when_forgotten_ = world_.record().runs;
     return true;
   }
 
@@ -315,11 +316,11 @@ class Run {
       world_.restore(host, image);
       keep_from_etcd(host, 3s);
     });
-    return raise_epoch(host);
+    return raise_term(host);
   }
 
-  bool raise_epoch(Host& /*host*/) {
-    world_.edit_record([](Record& record) { record.raise_epoch(); });
+  bool raise_term(Host& /*host*/) {
+    world_.edit_record([](Record& record) { record.raise_term(); });
     return true;
   }
 
@@ -330,22 +331,22 @@ class Run {
     world_.heal_network();
     for (auto& [name, other] : world_.hosts) part(primary, other, 2s);
     for (auto& [name, other] : world_.hosts) other.reaches_etcd = true;
-    world_.after(up_to(200ms), [this, &primary] { raise_epoch(primary); });
+    world_.after(up_to(200ms), [this, &primary] { raise_term(primary); });
     return lose_etcd(primary);
   }
 
-  // The others go on to a new epoch, while this host and the primary's spare hear only of the old one.
-  bool leave_with_spare(Host& host) {
+  // The others go on to a new term, while this host and the primary's fallback sender hear only of the old one.
+  bool leave_with_fallback(Host& host) {
     Host* primary = world_.primary();
     if (primary == nullptr || primary == &host) return false;
-    host.hears_only_spares = primary->spare_is_unanswered = true;
+    host.hears_only_fallback = primary->fallback_is_unanswered = true;
     host.reaches_etcd = false;
     world_.after(evenly_up_to(2s), [this, &host, primary] {
-      host.hears_only_spares = primary->spare_is_unanswered = false;
+      host.hears_only_fallback = primary->fallback_is_unanswered = false;
       host.reaches_etcd = true;
-      world_.kill_spare(*primary);
+      world_.kill_fallback(*primary);
     });
-    if (!hands_over_) return raise_epoch(host);
+    if (!hands_over_) return raise_term(host);
     for (auto& [name, heir] : world_.hosts) {
       if (&heir != &host && &heir != primary && switch_primary(heir)) deafen_once_open(*primary, name);
     }
@@ -354,28 +355,28 @@ class Run {
 
   // The heir then confirms a commit of which the old primary's readers know nothing.
   void deafen_once_open(Host& old_primary, const Name& heir) {
-    if (!old_primary.spare_is_unanswered) return;
+    if (!old_primary.fallback_is_unanswered) return;
     if (world_.record().opener == heir) return deafen(old_primary, heir, 300ms);
     world_.after(1ms, [this, &old_primary, heir] { deafen_once_open(old_primary, heir); });
   }
 
   bool switch_primary(Host& host) {
     const Record& now = world_.record();
-    if (!now.voters.contains(host.name) || now.members.at(host.name).duty != Duty::vote) return false;
+    if (!now.voters.contains(host.name) || now.peers.at(host.name).duty != Duty::vote) return false;
     world_.edit_record([&](Record& record) { record.switch_to(host.name); });
     return true;
   }
 
   Names candidates() const {
     Names names;
-    for (const auto& [name, member] : world_.record().members) {
-      if (member.duty == Duty::vote) names.insert(name);
+    for (const auto& [name, peer] : world_.record().peers) {
+      if (peer.duty == Duty::vote) names.insert(name);
     }
     return names;
   }
 
-  bool change_members(Host& host) {
-    if (!world_.record().members.contains(host.name)) {
+  bool change_peers(Host& host) {
+    if (!world_.record().peers.contains(host.name)) {
       const Duty duty = random_.one_in(4) ? Duty::follow : Duty::vote;
       world_.edit_record([&](Record& record) { record.add(host.name, host.name, duty); });
       return true;
@@ -394,7 +395,7 @@ class Run {
       {"pauses", &Run::pause},
       {"pauses of a relay alone", &Run::pause_relay},
       {"busy relays", &Run::keep_busy},
-      {"kills and pauses of a spare", &Run::strike_spare},
+      {"kills and pauses of a spare", &Run::strike_fallback},
       {"partitions of one", &Run::isolate},
       {"partitions between two", &Run::part_two},
       {"partitions one way", &Run::part_one_way},
@@ -407,11 +408,11 @@ class Run {
       {"restores with memory", &Run::restore},
       {"restores after a report", &Run::restore_after_report},
       {"cuts from peers and etcd", &Run::cut_links_and_etcd},
-      {"needless elections", &Run::raise_epoch},
+      {"needless elections", &Run::raise_term},
       {"deposed primaries", &Run::depose},
-      {"hosts left with a spare", &Run::leave_with_spare},
+      {"hosts left with a spare", &Run::leave_with_fallback},
       {"switches", &Run::switch_primary},
-      {"changes of members", &Run::change_members},
+      {"changes of members", &Run::change_peers},
   }};
 
   void mend() {
@@ -422,8 +423,8 @@ class Run {
     world_.run_for(4s);  // each fault ends by itself
   }
 
-  bool all_members(const std::function<bool(const Host&)>& condition) {
-    return std::ranges::all_of(world_.record().members,
+  bool all_peers(const std::function<bool(const Host&)>& condition) {
+    return std::ranges::all_of(world_.record().peers,
                                [&](const auto& each) { return condition(world_.hosts.at(each.first)); });
   }
 
@@ -450,7 +451,7 @@ class Run {
     const uint64_t last = primary.engine.last().number;
     for (auto& [name, host] : world_.hosts) world_.read(host);
     expect("a member lacks a commit, or a client has no answer", [&] {
-      return all_members([&](const Host& host) {
+      return all_peers([&](const Host& host) {
         return host.checked >= std::max(last, world_.commits_known()) && host.writes.empty() &&
                host.reads.empty();
       });
@@ -463,10 +464,10 @@ class Run {
   Time fault_gap_max_{};
   Time client_gap_max_{};
   uint64_t ambush_odds_ = 0;
-  bool hands_over_ = false;  // when it leaves a host with a spare
+  bool hands_over_ = false;  // when it leaves a host with a fallback sender
   bool is_mended_ = false;
   Host* forgetful_ = nullptr;
-  uint64_t sessions_when_forgotten_ = 0;
+  uint64_t runs_when_forgotten_ = 0;
   Counts counts_;
 };
 

@@ -56,7 +56,7 @@ void World::edit_record(const std::function<void(Record&)>& edit) {
   edit(stored_.record);
   ++stored_.revision;
   if (!is_traced) return;
-  std::string text = "epoch " + std::to_string(record().epoch) + ", primary '" + record().primary +
+  std::string text = "epoch " + std::to_string(record().term) + ", primary '" + record().primary +
                      "', opened at " + to_string(record().opened) + ", voters ";
   for (const Name& name : record().voters) text += name;
   for (const auto& [name, report] : record().reports)
@@ -70,8 +70,8 @@ void World::edit_record(const std::function<void(Record&)>& edit) {
 Host* World::primary() {
   if (record().primary.empty()) return nullptr;
   Host& host = hosts.at(record().primary);
-  return host.node && host.node->status().promise == record().epoch && host.engine.allows_writes() ? &host
-                                                                                                   : nullptr;
+  return host.node && host.node->status().promise == record().term && host.engine.allows_writes() ? &host
+                                                                                                  : nullptr;
 }
 
 void World::write(Host& host) {
@@ -82,7 +82,7 @@ void World::write(Host& host) {
 }
 
 void World::read(Host& host) {
-  host.reads.push_back({host.engine.take_read_ticket(), checker_.known()});
+  host.reads.push_back({host.engine.take_read_index(), checker_.known()});
   wake(host);
 }
 
@@ -91,7 +91,7 @@ void World::start(Host& host) {
 }
 
 void World::kill(Host& host) {
-  kill_spare(host);
+  kill_fallback(host);
   while (!host.links.empty()) close(host.name, Name(host.links.begin()->first));
   host.node.reset();
   host.awaits_etcd = host.is_paused = host.is_busy = host.has_link_to_etcd = false;
@@ -101,14 +101,15 @@ void World::kill(Host& host) {
   ++host.life;
 }
 
-void World::kill_spare(Host& host) {
-  while (!host.spare_links.empty()) close(spare_of(host.name), Name(host.spare_links.begin()->first));
-  host.spare.reset();
+void World::kill_fallback(Host& host) {
+  while (!host.fallback_links.empty())
+    close(fallback_of(host.name), Name(host.fallback_links.begin()->first));
+  host.fallback.reset();
 }
 
 void World::cut_power(Host& host) {
   host.links.clear();
-  host.spare_links.clear();
+  host.fallback_links.clear();
   kill(host);
   host.engine.lose_power(random.one_in(2) ? 0 : random.below(4));
   host.writes.clear();
@@ -127,14 +128,14 @@ void World::restore(Host& host, const Machine& image) {
   static_cast<Machine&>(host) = image;
   host.clock_read_at = now_;
   host.checked = 0;
-  for (const auto& links : {host.links, host.spare_links}) {
+  for (const auto& links : {host.links, host.fallback_links}) {
     for (const auto& [peer, link] : links) dead_links_.insert(link);
   }
   // The link inside the machine lives on, but without what was sent after the image.
-  if (host.links.contains(spare_of(host.name)) && host.spare_links.contains(host.name)) {
-    host.links[spare_of(host.name)] = host.spare_links[host.name] = ++links_made_;
-    host.spare.value().connected(host.name,
-                                 host.clock);  // or it would wait for an answer that the image lacks
+  if (host.links.contains(fallback_of(host.name)) && host.fallback_links.contains(host.name)) {
+    host.links[fallback_of(host.name)] = host.fallback_links[host.name] = ++links_made_;
+    host.fallback.value().connected(host.name,
+                                    host.clock);  // or it would wait for an answer that the image lacks
   }
   if (host.awaits_etcd) answer(host, host.life, no_answer(), delay(etcd_timeout));
 }
@@ -182,12 +183,12 @@ Time World::clock_of(Host& host) {
 
 std::map<Name, uint64_t>& World::links_of(const Name& end) {
   Host& host = hosts.at(host_of(end));
-  return is_spare(end) ? host.spare_links : host.links;
+  return is_fallback(end) ? host.fallback_links : host.links;
 }
 
 Participant& World::participant_of(const Name& end) {
   Host& host = hosts.at(host_of(end));
-  if (is_spare(end)) return host.spare.value();
+  if (is_fallback(end)) return host.fallback.value();
   return host.node.value();
 }
 
@@ -203,15 +204,15 @@ void World::when_awake(const Name& end, std::function<void()> event) {
   wake(host);
 }
 
-// Unlike a real one, a spare outlives its host's reign here, which leaves it more chances to do harm.
+// Unlike a real one, a fallback sender outlives its host's reign here, which leaves it more chances to do harm.
 void World::tick(Host& host) {
   after(settings_.tick(), [this, &host] { tick(host); });
   step(host);
   exchange_pings(host);
-  const Name spare = spare_of(host.name);
-  if (host.spare && is_awake(spare)) {
-    for (const Voter& voter : host.spare->voters_to_dial()) {
-      if (random.one_in(dial_odds)) dial(spare, voter.name);
+  const Name fallback = fallback_of(host.name);
+  if (host.fallback && is_awake(fallback)) {
+    for (const Voter& voter : host.fallback->voters_to_dial()) {
+      if (random.one_in(dial_odds)) dial(fallback, voter.name);
     }
   }
   if (!host.node || !is_awake(host.name)) return;
@@ -221,9 +222,9 @@ void World::tick(Host& host) {
   for (const Name& name : host.node->peers_to_dial()) {
     if (random.one_in(dial_odds)) dial(host.name, name);
   }
-  if (host.spare || !host.engine.allows_writes() || !is_awake(spare)) return;
-  host.spare.emplace(host.name, settings_, host.engine);
-  dial(spare, host.name);
+  if (host.fallback || !host.engine.allows_writes() || !is_awake(fallback)) return;
+  host.fallback.emplace(host.name, settings_, host.engine);
+  dial(fallback, host.name);
 }
 
 void World::exchange_pings(Host& host) {
@@ -257,13 +258,13 @@ void World::wake(Host& host) {
 }
 
 void World::step(Host& host) {
-  if (const Name spare = spare_of(host.name); host.spare && is_awake(spare))
-    carry_out(spare, host.spare->step(clock_of(host)));
+  if (const Name fallback = fallback_of(host.name); host.fallback && is_awake(fallback))
+    carry_out(fallback, host.fallback->step(clock_of(host)));
   if (host.node && is_awake(host.name)) {
     carry_out(host.name, host.node->step(clock_of(host)));
     const Status status = host.node->status();
-    if (status.role == Role::opening && status.promise == record().epoch &&
-        record().opened.epoch < status.promise)
+    if (status.role == Role::opening && status.promise == record().term &&
+        record().opened.term < status.promise)
       checker_.leads(host.engine);
   }
   sync(host);
@@ -320,7 +321,8 @@ void World::answer_clients(Host& host) {
     return outcome != Outcome::pending;
   });
   auto read = host.reads.begin();
-  for (; read != host.reads.end() && read->ticket <= engine.released_ticket(); ++read, ++host.reads_answered)
+  for (; read != host.reads.end() && read->read_index <= engine.released_read_index();
+       ++read, ++host.reads_answered)
     Checker::read(read->known, engine.confirmed().number);
   host.reads.erase(host.reads.begin(), read);
 }
@@ -349,8 +351,9 @@ void World::transmit(const Name& from, const Name& to, const std::function<void(
   if (!links_of(from).contains(to)) throw Violation("a node used a link that it does not have");
   const bool is_local = host_of(from) == host_of(to);
   const Host& host = hosts.at(host_of(to));
-  const bool is_cut = host.deaf_to.contains(host_of(from)) || (host.hears_only_spares && !is_spare(from));
-  if (is_local ? is_spare(to) && host.spare_is_unanswered : is_cut) return;
+  const bool is_cut =
+      host.deaf_to.contains(host_of(from)) || (host.hears_only_fallback && !is_fallback(from));
+  if (is_local ? is_fallback(to) && host.fallback_is_unanswered : is_cut) return;
   auto if_linked = [this, from, to, arrive, link = links_of(from).at(to)] {
     const auto found = links_of(to).find(from);
     if (found != links_of(to).end() && found->second == link && !dead_links_.contains(link)) arrive();

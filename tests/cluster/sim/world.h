@@ -4,8 +4,8 @@
 
 #include <functional>
 
+#include "protocol/fallback_sender.h"
 #include "protocol/node.h"
-#include "protocol/spare.h"
 #include "sim/checker.h"
 #include "support/random.h"
 
@@ -32,15 +32,15 @@ struct Machine {
     std::string value;
   };
   struct Read {
-    uint64_t ticket;
+    uint64_t read_index;
     uint64_t known;
   };
 
   StandIn engine;
   std::optional<Node> node;        // while the relay runs
   std::map<Name, uint64_t> links;  // as this end sees them
-  std::optional<Spare> spare;
-  std::map<Name, uint64_t> spare_links;
+  std::optional<FallbackSender> fallback;
+  std::map<Name, uint64_t> fallback_links;
   bool awaits_etcd = false;
   Time clock{};
   std::vector<Write> writes;
@@ -50,13 +50,13 @@ struct Machine {
 struct Host : Machine {
   Name name;
   bool is_paused = false;
-  Names paused_alone;    // the relay, which has the host's name, or its spare
+  Names paused_alone;    // the relay, which has the host's name, or its fallback sender
   bool is_busy = false;  // its relay is paused, but for the thread that keeps its links
   bool disk_is_stalled = false;
   bool reaches_etcd = true;
   Names deaf_to;  // whose packets do not arrive here
-  bool hears_only_spares = false;
-  bool spare_is_unanswered = false;  // as one is that was paused after it had last looked for an answer
+  bool hears_only_fallback = false;
+  bool fallback_is_unanswered = false;  // as one is that was paused after it had last looked for an answer
   uint64_t clock_percent = 100;
   std::string notes;
   uint64_t commits_acknowledged = 0;
@@ -103,9 +103,9 @@ class World {
   void read(Host& host);
 
   void start(Host& host);
-  // Only the relay dies, with its spare. Its peers are told.
+  // Only the relay dies, with its fallback sender. Its peers are told.
   void kill(Host& host);
-  void kill_spare(Host& host);  // its relay soon starts another
+  void kill_fallback(Host& host);  // its relay soon starts another
   void cut_power(Host& host);
   void replace_disk(Host& host, const StandIn& disk);
   // The host runs on from the image, with the image's clock. It is not told that its links are dead.
@@ -120,7 +120,7 @@ class World {
  private:
   Time delay(Time usual_max);
   Time clock_of(Host& host);
-  // An *end* of a link is a relay or a spare, by its name.
+  // An *end* of a link is a relay or a fallback sender, by its name.
   std::map<Name, uint64_t>& links_of(const Name& end);
   Participant& participant_of(const Name& end);
   bool is_awake(const Name& end) const;

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# While a database is open, both copies of the index sheet of its trays become unreadable (EIO). Right: a checkpoint still stores
+# While a database is open, both copies of the metadata block of its delta buffers become unreadable (EIO). Right: a checkpoint still stores
 # the commits that were made before. CONTROL=1 spares the second copy.
 source "$(dirname "$0")/../lib.sh"
 source "$here/common.bash"

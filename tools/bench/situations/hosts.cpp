@@ -179,7 +179,7 @@ void Hosts::signal_relay(size_t host, int signal) {
   if (auto& relay = relays_[host]) relay->signal(signal);
 }
 
-std::optional<pid_t> Hosts::spare_of(size_t host) const {
+std::optional<pid_t> Hosts::fallback_of(size_t host) const {
   const auto& relay = relays_[host];
   return relay ? relay->child() : std::nullopt;
 }

@@ -30,7 +30,7 @@ class Hosts {
   void start_switch_to(size_t host);
   void kill_relay(size_t host);
   void signal_relay(size_t host, int signal);
-  std::optional<pid_t> spare_of(size_t host) const;
+  std::optional<pid_t> fallback_of(size_t host) const;
   void check_relays();  // throws if one has ended by itself
   uint64_t relay_cpu_ns(size_t host) const;
   size_t copies_taken_by(size_t host) const;

@@ -262,7 +262,7 @@ class Following final : public WithStandbys {
     if (pause_ns != 0) resume_ns_ = time_ns + pause_ns;
   }
 
-  // The victim after the hosts' relays is the primary's spare.
+  // The victim after the hosts' relays is the primary's fallback sender.
   void strike(Run& run, size_t victim, int signal) {
     const std::string name = victim == Hosts::count             ? "spare"
                              : victim == hosts().last_primary() ? "relay"
@@ -270,7 +270,7 @@ class Following final : public WithStandbys {
     if (signal != SIGCONT) run.mark(name + (signal == SIGKILL ? "-kill" : "-stop"));
     if (victim == Hosts::count) {
       for (size_t host = 0; host < Hosts::count; ++host) {
-        if (const std::optional<pid_t> spare = hosts().spare_of(host)) kill(*spare, signal);
+        if (const std::optional<pid_t> fallback = hosts().fallback_of(host)) kill(*fallback, signal);
       }
     } else if (signal == SIGKILL) {
       hosts().kill_relay(victim);

@@ -22,37 +22,37 @@ LiveBlocks::Reach LiveBlocks::reach_of(const StoredFile& main_file, const RootRe
     for (uint64_t at = offset; at < offset + size; at = round_up(at + 1, page_bytes))
       reach.blocks.insert(at / page_bytes);
   };
-  const auto add_sheet = [&](Copies copies) { reach.blocks.insert({copies.first, copies.second}); };
-  enum Leaves { lines, bits, trays };
-  const std::function<void(const SheetRef&, uint64_t, Leaves)> follow = [&](const SheetRef& ref,
-                                                                            uint64_t height, Leaves leaves) {
-    if (!ref.is_stored()) return;
-    add_sheet(ref.copies);
-    const uint64_t start = ref.copies.first * page_bytes;
-    for (uint64_t at = 0; height > 0 && at < page_bytes; at += sizeof(SheetRef))
-      follow(peek<SheetRef>(main_file, start + at), height - 1, leaves);
-    const uint64_t sheaf_bytes = sizeof(SheafRef) + page_bytes / 8;
-    for (uint64_t at = 0; height == 0 && leaves == trays && at + sheaf_bytes <= page_bytes;
-         at += sheaf_bytes) {
-      const auto sheaf = peek<SheafRef>(main_file, start + at);
-      for (const uint64_t block : {sheaf.copies.first, sheaf.copies.second})
-        add(block * page_bytes, sheaf.bytes);
-    }
-    for (uint64_t at = 0; height == 0 && leaves == lines && at + sizeof(Line) <= page_bytes;
-         at += sizeof(Line)) {
-      const auto line = peek<Line>(main_file, start + at);
-      add(line.image.place.offset(), line.image.place.bytes());
-      add(line.past.place.offset(), line.past.place.bytes());
-      for (const Part& bundle : line.bundles) add(bundle.place.offset(), bundle.place.bytes());
-    }
-  };
-  add_sheet(root.copies);
+  const auto add_metadata_block = [&](Copies copies) { reach.blocks.insert({copies.first, copies.second}); };
+  enum Leaves { lines, bits, delta_buffers };
+  const std::function<void(const MetadataRef&, uint64_t, Leaves)> follow =
+      [&](const MetadataRef& ref, uint64_t height, Leaves leaves) {
+        if (!ref.is_stored()) return;
+        add_metadata_block(ref.copies);
+        const uint64_t start = ref.copies.first * page_bytes;
+        for (uint64_t at = 0; height > 0 && at < page_bytes; at += sizeof(MetadataRef))
+          follow(peek<MetadataRef>(main_file, start + at), height - 1, leaves);
+        const uint64_t delta_run_bytes = sizeof(DeltaRunRef) + page_bytes / 8;
+        for (uint64_t at = 0; height == 0 && leaves == delta_buffers && at + delta_run_bytes <= page_bytes;
+             at += delta_run_bytes) {
+          const auto delta_run = peek<DeltaRunRef>(main_file, start + at);
+          for (const uint64_t block : {delta_run.copies.first, delta_run.copies.second})
+            add(block * page_bytes, delta_run.bytes);
+        }
+        for (uint64_t at = 0; height == 0 && leaves == lines && at + sizeof(Line) <= page_bytes;
+             at += sizeof(Line)) {
+          const auto line = peek<Line>(main_file, start + at);
+          add(line.image.place.offset(), line.image.place.bytes());
+          add(line.past.place.offset(), line.past.place.bytes());
+          for (const Part& bundle : line.bundles) add(bundle.place.offset(), bundle.place.bytes());
+        }
+      };
+  add_metadata_block(root.copies);
   const auto header = peek<RootHeader>(main_file, root.copies.first * page_bytes);
   if (header.magic != RootHeader::magic_number || header.serial != root.serial) return reach;
-  follow(header.map.sheet, header.map.height, lines);
-  follow(header.bitmap.sheet, header.bitmap.height, bits);
+  follow(header.map.metadata_block, header.map.height, lines);
+  follow(header.bitmap.metadata_block, header.bitmap.height, bits);
   const auto top = peek<TreeTop>(main_file, (root.copies.first + 1) * page_bytes - sizeof(TreeTop));
-  if ((header.features & trays_feature) != 0) follow(top.sheet, top.height, trays);
+  if ((header.features & delta_buffers_feature) != 0) follow(top.metadata_block, top.height, delta_buffers);
   return reach;
 }
 

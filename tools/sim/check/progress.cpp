@@ -9,29 +9,31 @@ namespace wharf::sim {
 namespace {
 
 constexpr uint32_t rounds_max = 40;
-// For the short waits that the timeout does not cut: the turn, and the gaps between pieces.
+// For the short waits that the timeout does not cut: the turn, and the gaps between checkpoint steps.
 constexpr Nanos waiting_slack = 250 * millisecond;
 
 constexpr uint64_t writes_to_judge = 200;
 
 }  // namespace
 
-// With no fault, only a takeover from a holder that was waiting for the disk wastes a piece. A few are allowed,
+// With no fault, only a takeover from a holder that was waiting for the disk wastes a checkpoint step. A few are allowed,
 // for one that was kept waiting by the log.
-void PieceWatch::at_step(std::string_view step) {
+void StepWatch::at_step(std::string_view step) {
   const Geometry& geometry = world_.plan.options.geometry;
   const Grid grid(geometry.page_bytes, geometry.segment_bytes);
-  Piece& piece = under_way_[world_.scheduler.process().id];
+  CheckpointStep& checkpoint_step = under_way_[world_.scheduler.process().id];
   if (step == "checkpoint.before_write") {
-    ++piece.writes;
+    ++checkpoint_step.writes;
     ++writes_;
   } else if (step == "sweep.rewrites") {
-    if (++piece.images * grid.offset_of_block(grid.group_pages) > 3 * uint64_t{geometry.segment_bytes})
-      world_.violate("a checkpointer has written ", piece.images, " images, and no root");
-  } else if (step == "checkpoint.before_reset" || step == "sweep.failed" || step == "piece.fenced_off") {
-    piece.images = 0;
-  } else if (step == "piece.ordered" || step == "close.left") {
-    piece = {};
+    if (++checkpoint_step.images * grid.offset_of_block(grid.group_pages) >
+        3 * uint64_t{geometry.segment_bytes})
+      world_.violate("a checkpointer has written ", checkpoint_step.images, " images, and no root");
+  } else if (step == "checkpoint.before_reset" || step == "sweep.failed" ||
+             step == "checkpoint_step.fenced_off") {
+    checkpoint_step.images = 0;
+  } else if (step == "checkpoint_step.ordered" || step == "close.left") {
+    checkpoint_step = {};
   } else if (step == "checkpoint.takeover") {
     for (auto& [process, lost] : under_way_) wasted_writes_ += std::exchange(lost, {}).writes;
     if (world_.plan.faults_max == 0 && wasted_writes_ > std::max(writes_, writes_to_judge) / 8)
@@ -73,7 +75,7 @@ bool Progress::has_cause_to_give_way(const Call& call) const {
 }
 
 void Progress::at_step(std::string_view step) {
-  if (world_.plan.request_time != 0) pieces_.at_step(step);
+  if (world_.plan.request_time != 0) steps_.at_step(step);
   Call* call = current();
   if (call == nullptr || call->committing == nullptr) return;
   const size_t id = call->committing->id;

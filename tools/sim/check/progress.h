@@ -14,21 +14,21 @@ namespace wharf::sim {
 
 class World;
 
-// On a slow disk, whether checkpoints get on: no piece is long, and with no fault few are wasted.
-class PieceWatch {
+// On a slow disk, whether checkpoints get on: no checkpoint step is long, and with no fault few are wasted.
+class StepWatch {
  public:
-  explicit PieceWatch(World& world) : world_(world) {}
+  explicit StepWatch(World& world) : world_(world) {}
 
   void at_step(std::string_view step);
 
  private:
-  struct Piece {
+  struct CheckpointStep {
     uint64_t writes = 0;
     uint64_t images = 0;
   };
 
   World& world_;
-  std::map<int, Piece> under_way_;  // by process
+  std::map<int, CheckpointStep> under_way_;  // by process
   uint64_t writes_ = 0;
   uint64_t wasted_writes_ = 0;
 };
@@ -64,7 +64,7 @@ class Progress {
   bool has_cause_to_give_way(const Call& call) const;
 
   World& world_;
-  PieceWatch pieces_{world_};
+  StepWatch steps_{world_};
   std::deque<Call> calls_;
   std::map<const Thread*, Call*> under_way_;
 };

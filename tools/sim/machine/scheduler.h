@@ -32,7 +32,7 @@ struct Process {
   std::atomic<uint64_t> counter{};                                          // platform::process_counter
   std::atomic<uint64_t> mark{};                                             // platform::process_mark
   std::map<std::pair<const void*, uint64_t>, std::weak_ptr<void>> objects;  // platform::process_object
-  std::multiset<void*> lifelines;  // the words of those that it holds
+  std::multiset<void*> liveness_futexes;  // the words of those that it holds
 
   // Set by the workload, to tell whether a pause may hold others up.
   int exclusive_transactions = 0;

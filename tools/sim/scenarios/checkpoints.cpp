@@ -1,5 +1,5 @@
 // Checkpoints, and the room that they need.
-#include "log/twin.h"
+#include "log/second_copy.h"
 #include "scenarios/cast.h"
 
 namespace wharf::sim {
@@ -54,7 +54,7 @@ void log_on_full_disk(Plan& plan) {
   plan.script.insert(plan.script.end(), 1000, {.step = "commit.before_order", .fault = Fault::fill_disk});
 }
 
-// The same with more rows and many short pieces, whose roots open generations from the reserve in mid-sweep.
+// The same with more rows and many short checkpoint steps, whose roots open generations from the reserve in mid-sweep.
 void roots_on_full_disk(Plan& plan) {
   log_on_full_disk(plan);
   cast(plan, {1, 1, 600}, {{blind_write, 100}, {checkpoint, 1}});
@@ -63,7 +63,7 @@ void roots_on_full_disk(Plan& plan) {
   plan.operations_max = 2;
   plan.script.front().one_in = 100;
   plan.unusual_one_in = 1;
-  plan.choices = {"sweep.small_piece"};
+  plan.choices = {"sweep.small_step"};
 }
 
 // One process sleeps as it grows the main file, while others grow it further and checkpoint.
@@ -76,7 +76,7 @@ void late_growth(Plan& plan) {
                  {.step = "checkpoint.after_reset", .fault = Fault::wake, .one_in = 4}};
 }
 
-// The log is full of small commits, and each checkpointer dies after one short piece. Its root may open a
+// The log is full of small commits, and each checkpointer dies after one short checkpoint step. Its root may open a
 // generation from the reserve.
 void roots_in_full_log(Plan& plan) {
   cast(plan, {2, 1, 1200}, {{blind_write, 1}});
@@ -85,8 +85,8 @@ void roots_in_full_log(Plan& plan) {
   plan.value_bytes_max = 200;
   plan.operations_max = 1;
   plan.unusual_one_in = 1;
-  plan.choices = {"sweep.small_piece", "sweep.early_rewrite"};
-  plan.script.assign(12, {.step = "piece.ordered", .fault = Fault::kill});
+  plan.choices = {"sweep.small_step", "sweep.early_rewrite"};
+  plan.script.assign(12, {.step = "checkpoint_step.ordered", .fault = Fault::kill});
   plan.script.insert(plan.script.begin(), 12, {.step = "checkpoint.before_write", .fault = Fault::kill});
 }
 
@@ -119,7 +119,7 @@ void long_chains(Plan& plan) {
   plan.keys = 30;
   plan.value_bytes_max = 150;
   plan.unusual_one_in = 4;
-  plan.choices = {"editor.whole_page", "sweep.short_list", "sweep.small_piece"};
+  plan.choices = {"editor.whole_page", "sweep.short_list", "sweep.small_step"};
 }
 
 // A reader has chosen its position, and sleeps before registering it until a checkpoint is under way.

@@ -55,7 +55,7 @@ void dead_committers(Plan& plan) {
 void dead_committers_in_a_crowd(Plan& plan) {
   dead_committers(plan);
   plan.unusual_one_in = 1;
-  plan.choices = {"outcome.many_seats", "region.trusts_lifeline"};
+  plan.choices = {"outcome.many_seats", "region.trusts_liveness_futex"};
 }
 
 }  // namespace

@@ -46,7 +46,7 @@ void garbled_late_flush(Plan& plan) {
 void two_sleeping_flushers(Plan& plan) {
   cast(plan, {3, 1, 120}, {{blind_write, 4}, {checkpoint, 1}});
   open_generations_often(plan);
-  plan.script = {{.step = "flush.before_twin", .fault = Fault::pause},
+  plan.script = {{.step = "flush.before_second_copy", .fault = Fault::pause},
                  {.step = "flush.before_write", .fault = Fault::pause},
                  {.step = "checkpoint.after_reset"},
                  {.step = "segments.taken", .one_in = 3},
@@ -77,17 +77,17 @@ void reader_across_reset(Plan& plan) {
                  {.step = "flush.before_publish", .fault = Fault::wake, .one_in = 2}};
 }
 
-// Resident flushers come and go. One after another is paused, is killed or has its sync fail.
-void troubled_residents(Plan& plan) {
+// Flush thread flushers come and go. One after another is paused, is killed or has its sync fail.
+void troubled_flush_threads(Plan& plan) {
   cast(plan, {4, 1, 150}, {{update, 6}, {update_deferred, 1}, {reopen, 1}}, Ending::cut_power);
   plan.unusual_one_in = 2;
   plan.choices = {"flush.heavy_load", "flush.crowd", "flush.rehearses"};
-  plan.script = {{.step = "flush.by_resident", .fault = Fault::pause, .one_in = 3, .delay_max = 40},
-                 {.step = "flush.by_resident", .fault = Fault::fail_sync, .one_in = 3},
-                 {.step = "flush.ushering", .fault = Fault::pause},
+  plan.script = {{.step = "flush.by_flush_thread", .fault = Fault::pause, .one_in = 3, .delay_max = 40},
+                 {.step = "flush.by_flush_thread", .fault = Fault::fail_sync, .one_in = 3},
+                 {.step = "flush.waking", .fault = Fault::pause},
                  {.step = "flush.leaves_crowd", .fault = Fault::pause, .one_in = 3},
-                 {.step = "flush.by_resident", .fault = Fault::kill, .one_in = 3, .delay_max = 40},
-                 {.step = "flush.by_resident", .fault = Fault::cut_power, .one_in = 6}};
+                 {.step = "flush.by_flush_thread", .fault = Fault::kill, .one_in = 3, .delay_max = 40},
+                 {.step = "flush.by_flush_thread", .fault = Fault::cut_power, .one_in = 6}};
 }
 
 // Writers count on each other to start their flush, and the one that they count on is paused or killed.
@@ -128,7 +128,7 @@ template <void (*scenario)(Plan&)>
 void with_early_sleeper(Plan& plan) {
   scenario(plan);
   for (Cue& cue : plan.script) {
-    if (cue.fault == Fault::pause) cue = {.step = "flush.before_twin", .fault = Fault::pause};
+    if (cue.fault == Fault::pause) cue = {.step = "flush.before_second_copy", .fault = Fault::pause};
   }
 }
 
@@ -136,7 +136,7 @@ void with_early_sleeper(Plan& plan) {
 void rotting_log(Plan& plan) {
   cast(plan, {2, 8, 12}, {{update, 6}, {checkpoint, 1}, {reopen, 1}, {read, 1}}, Ending::cut_power);
   plan.rot_one_in = 20;
-  plan.script = {{.step = "flush.before_twin", .fault = Fault::kill, .one_in = 4},
+  plan.script = {{.step = "flush.before_second_copy", .fault = Fault::kill, .one_in = 4},
                  {.step = "flush.before_publish", .fault = Fault::kill_all, .one_in = 6, .delay_max = 200},
                  {.step = "recovery.mended", .fault = Fault::cut_power, .delay_max = 200}};
 }
@@ -198,7 +198,7 @@ Scenarios log_scenarios() {
       {"two-sleeping-flushers", two_sleeping_flushers},
       {"sleeping-staging-reader", sleeping_staging_reader},
       {"reader-across-reset", reader_across_reset},
-      {"troubled-residents", troubled_residents},
+      {"troubled-residents", troubled_flush_threads},
       {"troubled-company", troubled_company},
       {"cut-after-reset", cut_after_reset},
       {"garbled-after-reset", garbled_after_reset},

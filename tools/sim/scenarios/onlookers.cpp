@@ -59,7 +59,7 @@ void onlooker_beside_one_copy(Plan& plan) {
   onlookers_at_the_tail(plan);
   plan.processes = 2;
   plan.rot_one_in = 20;
-  plan.script = {{.step = "flush.before_twin", .fault = Fault::kill, .one_in = 3},
+  plan.script = {{.step = "flush.before_second_copy", .fault = Fault::kill, .one_in = 3},
                  {.step = "onlooker.syncs_tail"},
                  {.step = "open.recovering", .fault = Fault::cut_power}};
 }
@@ -109,9 +109,9 @@ void onlooker_beside_newcomer(Plan& plan) {
                  {.step = "onlooker.before_lock", .fault = Fault::wake, .one_in = 2}};
 }
 
-// A session begins with a compaction, whose first piece has looked for snapshots while the file still counts as closed.
+// A session begins with a compaction, whose first checkpoint step has looked for snapshots while the file still counts as closed.
 // One then takes a snapshot, and sleeps with it.
-void onlooker_beside_first_piece(Plan& plan) {
+void onlooker_beside_first_step(Plan& plan) {
   cast(plan, {2, 3, 60}, {{update, 2}, {compact, 2}, {reopen, 2}});
   plan.read_only_one_in = 6;
   plan.barred_one_in = 1;
@@ -132,7 +132,7 @@ Scenarios onlookers_scenarios() {
           {"onlooker-with-lost-record", onlooker_with_lost_record},
           {"onlookers-after-failed-close", onlookers_after_failed_close},
           {"onlooker-beside-newcomer", onlooker_beside_newcomer},
-          {"onlooker-beside-first-piece", onlooker_beside_first_piece},
+          {"onlooker-beside-first-piece", onlooker_beside_first_step},
           {"onlooker-before-second-mark", onlooker_before_second_mark}};
 }
 

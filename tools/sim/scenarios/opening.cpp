@@ -59,7 +59,7 @@ void dead_second_closer(Plan& plan) {
 
 // A closer sleeps before it marks the file in use for its own checkpoint, while one handle closes and the
 // next commits.
-void late_closing_piece(Plan& plan) {
+void late_closing_step(Plan& plan) {
   cast(plan, {2, 1, 80}, {{update, 1}, {read, 2}, {reopen, 4}});
   plan.script = {{.step = "flush.before_publish", .fault = Fault::kill_all},
                  {.step = "close.last"},
@@ -89,11 +89,11 @@ void failed_emptying(Plan& plan) {
                  {.step = "checkpoint.before_reset", .fault = Fault::fail_sync}};
 }
 
-// The same, in a sweep of several pieces. The next opener reads the root that the header then names, and the
+// The same, in a sweep of several checkpoint steps. The next opener reads the root that the header then names, and the
 // header is evicted. It goes on with the sweep, and dies.
 void evicted_root(Plan& plan) {
   failed_emptying(plan);
-  plan.choices.emplace_back("sweep.small_piece");
+  plan.choices.emplace_back("sweep.small_step");
   plan.keys = 16;
   plan.value_bytes_max = 400;
   plan.script.insert(plan.script.end(), {{.step = "open.first", .fault = Fault::drop_cache},
@@ -232,7 +232,7 @@ Scenarios opening_scenarios() {
       {"two-closers", two_closers},
       {"generation-after-close", generation_after_close},
       {"dead-second-closer", dead_second_closer},
-      {"late-closing-piece", late_closing_piece},
+      {"late-closing-piece", late_closing_step},
       {"commit-across-close", commit_across_close},
       {"failed-emptying", failed_emptying},
       {"evicted-root", evicted_root},

@@ -104,7 +104,7 @@ void growth_while_paused_at(Plan& plan, std::string_view step) {
   plan.keys = 60;
   plan.value_bytes_max = 1500;
   plan.script = {{.step = step, .fault = Fault::pause, .one_in = 2},
-                 {.step = "piece.ordered", .fault = Fault::wake, .one_in = 24}};
+                 {.step = "checkpoint_step.ordered", .fault = Fault::wake, .one_in = 24}};
 }
 
 void late_announcement(Plan& plan) {

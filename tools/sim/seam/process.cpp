@@ -5,7 +5,7 @@
 
 #include "base/hooks.h"
 #include "check/shared_state.h"
-#include "log/twin.h"
+#include "log/second_copy.h"
 #include "platform/vm_generation.h"
 #include "world.h"
 
@@ -94,7 +94,8 @@ bool sometimes(const char* choice) {
   // That stands for a failed read, which together with a full disk rightly stops commits.
   if (std::string_view(choice) == "log.seems_damaged" && world.plan.may_have(sim::Fault::fill_disk))
     return false;
-  if (std::string_view(choice) == "patrol.seems_damaged" && !world.injector.is_enabled()) return false;
+  if (std::string_view(choice) == "background_check.seems_damaged" && !world.injector.is_enabled())
+    return false;
   if (!world.random.one_in(world.plan.unusual_one_in)) return false;
   if (std::string_view(choice) == "replica.undo_meets_damage") {
     if (!world.lets_host_forget()) return false;

@@ -21,9 +21,9 @@ Plan short_plan(std::initializer_list<std::pair<Action, uint32_t>> actions, Endi
   return plan;
 }
 
-Plan in_small_pieces(Plan plan) {
+Plan in_small_steps(Plan plan) {
   plan.unusual_one_in = 1;
-  plan.choices = {"sweep.small_piece"};
+  plan.choices = {"sweep.small_step"};
   return plan;
 }
 
@@ -32,8 +32,8 @@ const std::map<std::string, Plan>& scenarios() {
   static const std::map<std::string, Plan> plans{
       {"reset", short_plan({{update, 2}, {begin_and_commit, 2}, {checkpoint, 1}}, Ending::close, 1, 20)},
       {"long-reader", short_plan({{update, 3}, {hold_snapshot, 2}, {checkpoint, 1}}, Ending::close, 1, 24)},
-      {"pieces", in_small_pieces(short_plan({{update, 6}, {hold_snapshot, 3}, {checkpoint, 1}},
-                                            Ending::cut_power, 1, 24))},
+      {"pieces", in_small_steps(short_plan({{update, 6}, {hold_snapshot, 3}, {checkpoint, 1}},
+                                           Ending::cut_power, 1, 24))},
       {"open-and-close", short_plan({{update, 2}, {reopen, 1}}, Ending::close_and_keep_main_file, 2, 6)},
       {"recovery", short_plan({{update, 1}, {update_deferred, 1}}, Ending::cut_power, 3, 6)},
       {"large", short_plan({{large_transaction, 2}, {bulk_load, 1}, {exclusive, 1}}, Ending::close, 1, 5)},

@@ -21,7 +21,7 @@ struct MachineImage {
   bool awaits_etcd;
   bool allows_writes;
   CommitNumber confirmed;
-  uint64_t read_ticket;
+  uint64_t read_index;
   Nanos clock;
 };
 
@@ -31,8 +31,8 @@ struct Host {
   std::string path = folder + "db";
 
   Process* relay = nullptr;
-  Process* spare = nullptr;
-  HostLinks spare_links{};
+  Process* fallback = nullptr;
+  HostLinks fallback_links{};
   std::array<Process*, 3> workers{};
   Nanos down_until = 0;
   Backups::Chain backups{};
@@ -45,7 +45,7 @@ struct Host {
   cluster::Point confirmed{};
   cluster::Standing standing{};  // these two without a quorum
   bool may_be_promoted = false;
-  bool has_epoch_marks = false;  // for certain: no fault met the last relay that wrote them
+  bool has_term_marks = false;  // for certain: no fault met the last relay that wrote them
   // Each relay's engine lives here, since an image's Node has its address. A kill abandons it.
   alignas(cluster::RealEngine) std::array<char, sizeof(cluster::RealEngine)> engine_room{};
 
@@ -58,12 +58,12 @@ inline bool is_up(const Process* process) {
   return process != nullptr && process->alive;
 }
 
-inline void kill_spare(World& world, Host& host) {
-  if (is_up(host.spare)) world.injector.kill(*host.spare);
+inline void kill_fallback(World& world, Host& host) {
+  if (is_up(host.fallback)) world.injector.kill(*host.fallback);
 }
 
 // Some orders of events need sessions that outlast one fault after another, and commits that travel one at a time.
-inline bool has_long_sessions(const Plan& plan) {
+inline bool has_long_runs(const Plan& plan) {
   return plan.focus == "failovers" && plan.seed / 2 % 2 == 0;
 }
 
@@ -87,12 +87,12 @@ struct Cluster {
   std::optional<size_t> heir;
   bool wants_failover = false;     // as soon as the primary starts shut, and a standby has all its commits
   std::optional<size_t> replaced;  // its relay stays down until the promotion is over
-  uint64_t promoted_epoch = 0;     // the latest
+  uint64_t promoted_term = 0;      // the latest
 };
 
 // Each returns when the run is ending, or when it feels like closing its handle.
 void serve_as_relay(Cluster& cluster, Host& host);
-void serve_as_spare(Cluster& cluster, Host& host);
+void serve_as_fallback(Cluster& cluster, Host& host);
 void serve_as_worker(Cluster& cluster, Host& host);
 
 Options node_options(const Plan& plan);

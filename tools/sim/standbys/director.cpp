@@ -15,7 +15,7 @@ constexpr Nanos settling_time_max = 15 * second;
 cluster::Settings choose_settings(World& world) {
   using std::chrono::milliseconds;
   Random& random = world.random;
-  if (has_long_sessions(world.plan)) {
+  if (has_long_runs(world.plan)) {
     return {.heartbeat = milliseconds(5),
             .silence = milliseconds(20),
             .link_timeout = milliseconds(300),
@@ -134,14 +134,14 @@ class ClusterDirector {
         host.listens = false;
         host.status = {};
         host.may_be_promoted = false;
-        kill_spare(world_, host);
+        kill_fallback(world_, host);
         close_sockets(host.index, host.links);
       }
-      if (!is_up(host.spare)) {
-        close_sockets(host.index + host_count, host.spare_links);
+      if (!is_up(host.fallback)) {
+        close_sockets(host.index + host_count, host.fallback_links);
         if (cluster_.by_quorum && host.status.role == cluster::Role::primary &&
             world_.plan.seed / 256 % 4 != 0)
-          host.spare = &start([this, &host] { serve_as_spare(cluster_, host); });
+          host.fallback = &start([this, &host] { serve_as_fallback(cluster_, host); });
       }
       if (world_.now() < host.down_until) continue;
       if (!is_up(host.relay) && cluster_.replaced != host.index)
@@ -184,15 +184,15 @@ class ClusterDirector {
     for (const Host& host : cluster_.hosts) {
       const std::string& path = host.path;
       Database database = Database::open(path, patient_options());
-      Pager& pager = Database::State::engine_behind(database).pager();
+      Handle& handle = Database::State::engine_behind(database).handle();
       compare_pages(cluster_.ledger, database);
-      remove_quorum_file(pager.files().main());
-      replica::Replica relay(pager);
-      relay.begin_epoch(relay.last().epoch + 1, replica::Confirming::alone);
+      remove_quorum_file(handle.files().main());
+      replica::Replica relay(handle);
+      relay.begin_term(relay.last().term + 1, replica::Confirming::alone);
       database.checkpoint();
       Snapshot snapshot = database.snapshot();
       cluster_.ledger.check_rows(snapshot, database.table("rows"));
-      const Pager::LanePtr lane = pager.lane();
+      const Handle::LanePtr lane = handle.lane();
       lane->pin(Start::durable);
       for (const tree::Damage& damage : tree::check(*lane).damage)
         world_.violate(path, ": page ", damage.page, " of ", damage.owner, ": ", damage.cause);
@@ -202,7 +202,7 @@ class ClusterDirector {
   // Each host now has files from after its quorum's end, beside the marks from before.
   void check_stale_marks() {
     for (const Host& host : cluster_.hosts) {
-      if (!host.has_epoch_marks) continue;
+      if (!host.has_term_marks) continue;
       if (cluster::RealEngine(host.path, host.folder + "relay", {.handle = patient_options()}).has_quorum())
         world_.violate(host.path, ": stale marks put it back in a quorum that has ended");
       world_.count("cluster.", "outlived_its_quorum");
@@ -225,7 +225,7 @@ Options node_options(const Plan& plan) {
 }
 
 void compare_pages(Ledger& ledger, const Database& database) {
-  const Pager::LanePtr lane = Database::State::engine_behind(database).pager().lane();
+  const Handle::LanePtr lane = Database::State::engine_behind(database).handle().lane();
   lane->pin(Start::durable);
   uint64_t digest = 0;
   for (const tree::Run run : tree::runs_in_use(*lane)) {

@@ -122,7 +122,7 @@ void Loop::judge_note(const std::string& note) {
   for (const char* event : {"rewinding", "copied", "leading"}) {
     if (note.starts_with(event)) world_.count("cluster.", event);
   }
-  if (note.starts_with("following") && says("spare")) world_.count("cluster.", "followed_a_spare");
+  if (note.starts_with("following") && says("spare")) world_.count("cluster.", "followed_a_fallback");
   if (std::ranges::any_of(std::array{"have parted", "lost data", "never sent", "not sent", "cannot go back"},
                           says) ||
       (says("damaged") && !world_.injector.has_had_io_error()))

@@ -1,4 +1,4 @@
-// What a relay and its spare do alike, in place of cluster/net/relay.h: they carry a Participant's messages.
+// What a relay and its fallback sender do alike, in place of cluster/net/relay.h: they carry a Participant's messages.
 #pragma once
 
 #include "standbys/cluster.h"

@@ -9,7 +9,7 @@ constexpr Nanos outage_max = 80 * millisecond;
 
 const std::vector<Meddler::Strike> Meddler::strikes{
     {"pause_relay", &Meddler::pause_relay, {2, 2, 1}},
-    {"pause_relay_and_spare", &Meddler::pause_spare, {0, 2, 2}},
+    {"pause_relay_and_fallback", &Meddler::pause_fallback, {0, 2, 2}},
     {"kill_relay", &Meddler::kill_relay, {1, 1, 2}},
     {"cut_one_host", &Meddler::cut_power, {2, 2, 2}},
     {"isolate", &Meddler::isolate, {2, 2, 1}},
@@ -43,9 +43,9 @@ Meddler::Meddler(Cluster& cluster)
     const auto* host = std::ranges::find(cluster_.hosts, &world_.scheduler.process(), &Host::relay);
     return host != cluster_.hosts.end() && !is_about_to_forget_ && try_to_forget(*host);
   };
-  if (!has_long_sessions(world_.plan)) return;
+  if (!has_long_runs(world_.plan)) return;
   const auto other = random_.pick(
-      {&Meddler::call_election, &Meddler::pause_spare, &Meddler::put_back_disk, &Meddler::restore});
+      {&Meddler::call_election, &Meddler::pause_fallback, &Meddler::put_back_disk, &Meddler::restore});
   std::ranges::transform(strikes, weights_.begin(), [&](const Strike& each) {
     return each.act == &Meddler::depose || each.act == other;
   });
@@ -88,7 +88,7 @@ void Meddler::part(const Host& one, const Host& other, Nanos until) {
 
 // Its peers are not told.
 void Meddler::kill_all_on(Host& host) {
-  host.links = host.spare_links = {};
+  host.links = host.fallback_links = {};
   host.confirmed = {};
   kill_relay(host);
   for (Process* worker : host.workers) {
@@ -100,16 +100,16 @@ void Meddler::pause_relay(Host& host) {
   if (is_up(host.relay)) host.relay->paused_until = soon(outage_max);
 }
 
-void Meddler::pause_spare(Host& /*host*/) {
+void Meddler::pause_fallback(Host& /*host*/) {
   Host& host = primary();
   pause_relay(host);
   later_.emplace(soon(outage_max / 4), [this, &host] {
-    if (is_up(host.spare)) host.spare->paused_until = soon(2 * outage_max);
+    if (is_up(host.fallback)) host.fallback->paused_until = soon(2 * outage_max);
   });
 }
 
 void Meddler::kill_relay(Host& host) {
-  kill_spare(world_, host);
+  kill_fallback(world_, host);
   if (is_up(host.relay)) world_.injector.kill(*host.relay);
 }
 
@@ -141,7 +141,7 @@ void Meddler::cut_from_etcd(Host& host) {
 }
 
 void Meddler::call_election(Host& /*host*/) {
-  network_.edit_record([](cluster::Record& record) { record.raise_epoch(); });
+  network_.edit_record([](cluster::Record& record) { record.raise_term(); });
 }
 
 // Cuts off the newest primary, and nobody else.
@@ -161,7 +161,7 @@ void Meddler::switch_to(Host& host) {
   }
   const cluster::Name& name = host_names[host.index];
   const cluster::Record& now = network_.record();
-  if (now.voters.contains(name) && now.members.at(name).duty == cluster::Duty::vote)
+  if (now.voters.contains(name) && now.peers.at(name).duty == cluster::Duty::vote)
     network_.edit_record([&](cluster::Record& record) { record.switch_to(name); });
 }
 
@@ -176,9 +176,9 @@ void Meddler::fail_over(Host& /*host*/) {
 void Meddler::change_duty(Host& host) {
   network_.edit_record([&](cluster::Record& record) {
     record.preferred.clear();
-    for (auto& [name, member] : record.members) {
-      const bool follows = name == host_names[host.index] && member.duty == cluster::Duty::vote;
-      member.duty = follows ? cluster::Duty::follow : cluster::Duty::vote;
+    for (auto& [name, peer] : record.peers) {
+      const bool follows = name == host_names[host.index] && peer.duty == cluster::Duty::vote;
+      peer.duty = follows ? cluster::Duty::follow : cluster::Duty::vote;
     }
   });
 }
@@ -188,13 +188,13 @@ bool Meddler::may_forget(const Host& host) {
   if (!cluster_.by_quorum) return host.index != cluster_.primary;
   if (network_.record().voters.size() < 2) return false;
   return forgetful_ == nullptr || forgetful_ == &host ||
-         (forgetful_->status.sure && forgetful_->status.session > sessions_when_forgotten_);
+         (forgetful_->status.sure && forgetful_->status.run > runs_when_forgotten_);
 }
 
 bool Meddler::try_to_forget(const Host& host) {
   if (!may_forget(host)) return false;
   forgetful_ = &host;
-  sessions_when_forgotten_ = network_.record().sessions;
+  runs_when_forgotten_ = network_.record().runs;
   world_.trace(host_names[host.index], " forgets");
   world_.count("cluster.", "forgot");
   return true;

@@ -33,7 +33,7 @@ class Meddler {
   void kill_all_on(Host& host);
 
   void pause_relay(Host& host);
-  void pause_spare(Host& host);
+  void pause_fallback(Host& host);
   void kill_relay(Host& host);
   void cut_power(Host& host);
   void isolate(Host& host);
@@ -60,7 +60,7 @@ class Meddler {
   Nanos quiet_until_ = 0;
   std::multimap<Nanos, std::function<void()>> later_;
   const Host* forgetful_ = nullptr;
-  uint64_t sessions_when_forgotten_ = 0;
+  uint64_t runs_when_forgotten_ = 0;
   bool is_about_to_forget_ = false;
 };
 

@@ -86,7 +86,7 @@ void Network::edit_record(const std::function<void(cluster::Record&)>& edit) {
   for (const cluster::Name& name : record.voters) text += name;
   for (const auto& [name, report] : record.reports)
     text += concat("; ", name, report.sure ? " is sure of " : " has ", to_string(report.last));
-  world_.trace("etcd: epoch ", record.epoch, ", primary '", record.primary, "', opened at ",
+  world_.trace("etcd: epoch ", record.term, ", primary '", record.primary, "', opened at ",
                to_string(record.opened), ", voters ", text);
 }
 

@@ -12,13 +12,13 @@ namespace wharf::sim {
 inline constexpr size_t host_count = 3;
 inline const std::array<cluster::Name, host_count> host_names{"a", "b", "c"};
 
-// Each host's relay has the port of the host's number, and its spare one that is host_count higher.
+// Each host's relay has the port of the host's number, and its fallback sender one that is host_count higher.
 inline constexpr size_t port_count = 2 * host_count;
 inline size_t port_of(const cluster::Name& name) {
-  return name.at(0) - 'a' + (cluster::is_spare(name) ? host_count : 0);
+  return name.at(0) - 'a' + (cluster::is_fallback(name) ? host_count : 0);
 }
 inline cluster::Name name_of_port(size_t port) {
-  return port < host_count ? host_names[port] : cluster::spare_of(host_names[port - host_count]);
+  return port < host_count ? host_names[port] : cluster::fallback_of(host_names[port - host_count]);
 }
 
 class Network {

@@ -1,7 +1,7 @@
-// A relay and its spare, in place of cluster/host/service.h and spare_process.h.
+// A relay and its fallback sender, in place of cluster/host/service.h and fallback_process.h.
 #include "base/scope_exit.h"
+#include "protocol/fallback_sender.h"
 #include "protocol/fixed_node.h"
-#include "protocol/spare.h"
 #include "standbys/loop.h"
 
 namespace wharf::sim {
@@ -43,7 +43,7 @@ class Relay {
     }
     engine.start_ringing([&network = network_, &host] { network.ring(host.index); },
                          [&world = world_](const std::string& line) { world.trace(line); });
-    engine.end_spare_by([&world = world_, &host] { kill_spare(world, host); });
+    engine.end_fallback_by([&world = world_, &host] { kill_fallback(world, host); });
     host.listens = true;
   }
   Relay(const Relay&) = delete;
@@ -52,7 +52,7 @@ class Relay {
     host_.listens = false;
     host_.status = {};
     host_.may_be_promoted = false;
-    kill_spare(world_, host_);
+    kill_fallback(world_, host_);
   }
 
   void run() {
@@ -74,21 +74,20 @@ class Relay {
     const Call call(world_);
     try {
       engine_.tend(node_->status());
-      if (elected_) mark_epoch_once(elected_->record());
+      if (elected_) mark_term_once(elected_->record());
     } catch (const Error& error) {
       call.require_excuse(error);
     }
   }
 
-  void mark_epoch_once(const cluster::Record& record) {
-    if (has_marked_epoch_ || record.opener.empty() || engine_.confirmed().epoch != record.opened.epoch)
-      return;
-    has_marked_epoch_ = true;
+  void mark_term_once(const cluster::Record& record) {
+    if (has_marked_term_ || record.opener.empty() || engine_.confirmed().term != record.opened.term) return;
+    has_marked_term_ = true;
     const Nanos start = world_.now();
-    host_.has_epoch_marks = false;
+    host_.has_term_marks = false;
     engine_.mark_machine();
-    engine_.mark_epoch();
-    host_.has_epoch_marks = !world_.injector.io_error_since(start) && !world_.injector.disk_full_since(start);
+    engine_.mark_term();
+    host_.has_term_marks = !world_.injector.io_error_since(start) && !world_.injector.disk_full_since(start);
   }
 
   bool wants_link_to(const Host& peer) const {
@@ -101,11 +100,11 @@ class Relay {
     host_.status = node_->status();
     host_.confirmed = engine_.confirmed();
     cluster::Point& newest = cluster_.confirmed;
-    // A host that leads the newest epoch will give every other its own log.
+    // A host that leads the newest term will give every other its own log.
     const bool leads =
-        host_.status.role == cluster::Role::opening && host_.status.promise == network_.record().epoch;
+        host_.status.role == cluster::Role::opening && host_.status.promise == network_.record().term;
     if ((leads || host_.confirmed.number >= newest.number) && std::exchange(checked_, newest) != newest &&
-        engine_.holds(checked_) == cluster::Holds::no && (!leads || checked_.epoch < host_.status.promise))
+        engine_.holds(checked_) == cluster::Holds::no && (!leads || checked_.term < host_.status.promise))
       world_.violate("a confirmed commit was lost: '", host_names[host_.index], "' lacks ",
                      to_string(checked_));
     if (host_.confirmed.number > newest.number && newest == checked_) checked_ = newest = host_.confirmed;
@@ -118,9 +117,9 @@ class Relay {
                        .node = elected_.value(),
                        .links = host_.links,
                        .awaits_etcd = loop_.awaits_etcd(),
-                       .allows_writes = WriteGate(engine_.pager().log()).is_open(),
+                       .allows_writes = WriteGate(engine_.handle().log()).is_open(),
                        .confirmed = host_.confirmed.number,
-                       .read_ticket = engine_.read_ticket(),
+                       .read_index = engine_.read_index(),
                        .clock = world_.now() - loop_.clock_lag};
     const CommitNumber last = engine_.last().number;
     if (engine_.durable() < last || !std::exchange(host_.wants_image, false)) return;
@@ -132,7 +131,7 @@ class Relay {
   void resume(const MachineImage& image) {
     node_ = &elected_.emplace(image.node);
     loop_.dead_links = host_.links = image.links;
-    engine_.pager().log().region()->node.read_ticket.raise(image.read_ticket);
+    engine_.handle().log().region()->node.read_index.raise(image.read_index);
     engine_.confirm(image.confirmed);
     engine_.allow_writes(image.allows_writes);
     loop_.clock_lag = world_.now() - image.clock;
@@ -167,13 +166,13 @@ class Relay {
     } catch (const Error& error) {
       call.require_excuse(error);
     }
-    const uint64_t promoted_epoch = cluster_.promoted_epoch;
+    const uint64_t promoted_term = cluster_.promoted_term;
     host_.standing = loop_.standing(*node_);
-    if (host_.standing.is_open && engine_.confirms_alone() && engine_.last().epoch < promoted_epoch)
+    if (host_.standing.is_open && engine_.confirms_alone() && engine_.last().term < promoted_term)
       world_.violate("'", host_names[host_.index], "' was replaced, and has opened");
     const cluster::HostList list = lagging.hosts();
     if (engine_.has_history() && list.is_stored() && !lagging.leads() &&
-        !list.has_member(host_names[host_.index]))
+        !list.has_peer(host_names[host_.index]))
       world_.violate("'", host_names[host_.index], "' has a copy that does not list it");
     host_.may_be_promoted = host_.standing.is_sure && lagging.problems(loop_.now()).empty();
     if (cluster_.primary == host_.index) obey_operator(lagging);
@@ -188,7 +187,7 @@ class Relay {
       const bool is_planned = lagging.is_successor();
       world_.count("cluster.", is_planned ? "planned_promotion" : "other_promotion");
       world_.trace(lagging.promote(!is_planned));
-      cluster_.promoted_epoch = engine_.last().epoch;
+      cluster_.promoted_term = engine_.last().term;
       cluster_.replaced.reset();
     }
     if (!cluster_.heir) return;
@@ -228,7 +227,7 @@ class Relay {
   cluster::Point checked_;           // the newest confirmed commit that this host was seen to hold
   std::optional<size_t> successor_;  // for which this host has stepped down
   Nanos drain_until_ = 0;
-  bool has_marked_epoch_ = false;
+  bool has_marked_term_ = false;
   Loop loop_{cluster_, host_.index, host_.links, engine_};
 };
 
@@ -248,18 +247,18 @@ void serve_as_relay(Cluster& cluster, Host& host) try {
   throw Error(Errc::io, refused.what());
 }
 
-void serve_as_spare(Cluster& cluster, Host& host) {
+void serve_as_fallback(Cluster& cluster, Host& host) {
   RealEngine engine(host.path, host.folder + "relay",
-                    {.handle = node_options(cluster.world.plan), .is_spare = true});
-  cluster::Spare spare(host_names[host.index], cluster.settings, engine);
+                    {.handle = node_options(cluster.world.plan), .is_fallback = true});
+  cluster::FallbackSender fallback(host_names[host.index], cluster.settings, engine);
   const auto is_wanted = [&](const Host& peer) {
-    if (&peer == &host) return host.spare_links[host.index] == 0;
-    return std::ranges::count(spare.voters_to_dial(), host_names[peer.index], &cluster::Voter::name) != 0;
+    if (&peer == &host) return host.fallback_links[host.index] == 0;
+    return std::ranges::count(fallback.voters_to_dial(), host_names[peer.index], &cluster::Voter::name) != 0;
   };
-  for (Loop loop(cluster, host.index + host_count, host.spare_links, engine); !cluster.is_ending;
+  for (Loop loop(cluster, host.index + host_count, host.fallback_links, engine); !cluster.is_ending;
        loop.wait()) {
-    loop.dial(spare, is_wanted);
-    loop.turn(spare);
+    loop.dial(fallback, is_wanted);
+    loop.turn(fallback);
   }
 }
 

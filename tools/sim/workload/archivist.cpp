@@ -21,19 +21,19 @@ bool keeps_little(const World& world) {
 }  // namespace
 
 void Archivist::archive(Database& database) try {
-  Pager& pager = Database::State::engine_behind(database).pager();
+  Handle& handle = Database::State::engine_behind(database).handle();
   Random& random = world_.random;
   if (random.one_in(40)) return forget(database);
   world_.trace("archives");
   ++requests_begun_;
-  replica::keep_log_of_lone(pager, random.between(1, 2) * (keeps_little(world_) ? 8192 : ample_log_bytes));
+  replica::keep_log_of_lone(handle, random.between(1, 2) * (keeps_little(world_) ? 8192 : ample_log_bytes));
   ++requests_ended_;
-  replica::Tap tap(pager);
+  replica::Tap tap(handle);
   for (uint64_t rounds = random.between(1, 4); rounds != 0; --rounds) {
-    const auto found = shadows_.find(pager.path());
+    const auto found = shadows_.find(handle.path());
     std::optional<Shadow> shadow = found != shadows_.end() ? std::optional(found->second) : std::nullopt;
     if (!shadow || random.one_in(3) || !catch_up(tap, *shadow, UINT64_MAX)) {
-      Shadow copy = take_copy(pager, tap);
+      Shadow copy = take_copy(handle, tap);
       if (shadow && shadow->last.number <= copy.last.number && catch_up(tap, *shadow, copy.last.number) &&
           shadow->last.number == copy.last.number) {
         if (shadow->last.tag != copy.last.tag)
@@ -46,7 +46,7 @@ void Archivist::archive(Database& database) try {
       }
       shadow = std::move(copy);
     }
-    report(pager, (shadows_[pager.path()] = std::move(*shadow)).last);
+    report(handle, (shadows_[handle.path()] = std::move(*shadow)).last);
     world_.scheduler.sleep(static_cast<Nanos>(random.scaled(1, 10 * world_.plan.sync_time + 1)));
   }
 } catch (const Error& error) {
@@ -57,11 +57,11 @@ void Archivist::archive(Database& database) try {
 }
 
 // Only some runs have a status, so that in the others a member's last close still removes its log.
-void Archivist::report(Pager& pager, Moment last) {
+void Archivist::report(Handle& handle, Moment last) {
   if (world_.plan.seed / 4 % 2 == 0) return;
   reported_ = std::max(reported_, last.number);
   has_written_status_ = true;
-  archive::StatusFile(pager.files().main())
+  archive::StatusFile(handle.files().main())
       .write({.figures = {.last = last.point()},
               .place = "the archive",
               .last_error = "",
@@ -72,16 +72,16 @@ void Archivist::forget(Database& database) {
   world_.trace("has no log kept");
   has_forgotten_ = true;
   const uint64_t earlier = requests_ended_;
-  replica::keep_log_of_lone(Database::State::engine_behind(database).pager(), 0);
+  replica::keep_log_of_lone(Database::State::engine_behind(database).handle(), 0);
   requests_revoked_ = std::max(requests_revoked_, earlier);
 }
 
-Archivist::Shadow Archivist::take_copy(Pager& pager, replica::Tap& tap) {
+Archivist::Shadow Archivist::take_copy(Handle& handle, replica::Tap& tap) {
   const replica::Tap::Copy copy = tap.begin_copy();
   const replica::CopySource& source = copy.pages->source();
   Shadow shadow{copy.last, world_.history.epoch()};
   if (copy.last.position != 0) world_.history.acknowledge(number_of(source.position));
-  if (const Pager::LanePtr lane = pager.lane(); lane->pin_at(source.position))
+  if (const Handle::LanePtr lane = handle.lane(); lane->pin_at(source.position))
     shadow.in_use = tree::runs_in_use(*lane);
   const std::string part = copy.pages->read(0, {}, SIZE_MAX).bytes;
   for (size_t at = sizeof(replica::CopyHeader); at < part.size(); at += source.page_bytes)

@@ -35,9 +35,9 @@ class Archivist {
     std::vector<tree::Run> in_use{};  // of a copy, if they could be listed
   };
 
-  void report(Pager& pager, replica::Moment last);
+  void report(Handle& handle, replica::Moment last);
   void forget(Database& database);
-  Shadow take_copy(Pager& pager, replica::Tap& tap);
+  Shadow take_copy(Handle& handle, replica::Tap& tap);
   bool catch_up(replica::Tap& tap, Shadow& shadow, CommitNumber until);
   void note(const replica::Moment& commit);
 

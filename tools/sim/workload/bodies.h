@@ -12,7 +12,7 @@ class Bodies {
   void read(Reader& reader);
   void read_and_write(Writer& writer, bool may_roll_back = true);
   void write_only(Writer& writer, NamedTable table);
-  void write_much(Writer& writer);  // often more than one pager commit holds
+  void write_much(Writer& writer);  // often more than one handle commit holds
   void change_tables(Writer& writer);
   // These two never conflict, though they share every leaf.
   void count_one(Writer& writer);  // adds to a counter

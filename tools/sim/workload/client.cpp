@@ -2,7 +2,7 @@
 
 #include "base/hooks.h"
 #include "base/scope_exit.h"
-#include "log/twin.h"
+#include "log/second_copy.h"
 #include "workload/operations.h"
 
 namespace wharf::sim {

@@ -10,7 +10,7 @@
 namespace wharf::sim {
 
 // Shared by the clients of one process.
-struct Handle {
+struct OpenHandle {
   Database database;
   bool read_only = false;
   Tick opened = 0;  // when that was called
@@ -32,19 +32,19 @@ class CallScope {
 // Counts a call that may order a deferred commit.
 class DeferringScope {
  public:
-  DeferringScope(Handle& handle, bool deferred) : handle_(handle), count_(deferred ? 1 : 0) {
+  DeferringScope(OpenHandle& handle, bool deferred) : handle_(handle), count_(deferred ? 1 : 0) {
     handle_.deferring += count_;
   }
   ~DeferringScope() { handle_.deferring -= count_; }
 
  private:
-  Handle& handle_;
+  OpenHandle& handle_;
   uint32_t count_;
 };
 
 class Client {
  public:
-  Client(World& world, const KeySpace& keys, Handle& handle)
+  Client(World& world, const KeySpace& keys, OpenHandle& handle)
       : world_(world), keys_(keys), handle_(handle), database_(handle.database), bodies_(world) {}
 
   // Takes actions until the round has none left, or until it draws a reopening.
@@ -82,7 +82,7 @@ class Client {
 
   World& world_;
   const KeySpace& keys_;
-  Handle& handle_;
+  OpenHandle& handle_;
   Database& database_;
   Bodies bodies_;
   Attempt attempt_;

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "ops/backup_format.h"
+#include "ops/backup/backup_format.h"
 #include "platform/file.h"
 #include "wharf/operations.h"
 #include "workload/copies.h"

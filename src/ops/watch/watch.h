@@ -1,0 +1,41 @@
+// The parts of a wait for a change, for those who wait for many at once.
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "handle/handle.h"
+#include "wharf/operations.h"
+
+namespace wharf::ops {
+
+// The longest that a watcher sleeps. After that it flushes commits whose own process has not.
+inline constexpr platform::Nanos abandoned_after = 50 * platform::millisecond;
+
+// For one thread at a time.
+class Watch {
+ public:
+  virtual ~Watch() = default;
+
+  virtual void check_files(const Handle& handle) { handle.files().check_is_current(); }  // before each look
+
+  // Accounts for the commits that are confirmed now. If none counts, the position says how far it has looked.
+  virtual Change catch_up() = 0;
+  // After that: pages of which any commit that counts will change one. Empty if there is no short list.
+  virtual std::span<const PageId> telltales() const { return {}; }
+  // Gives back its snapshots and lanes until it next needs them.
+  virtual void travel_light() {}
+};
+
+// `after` must be confirmed.
+std::unique_ptr<Watch> watch_commits(Handle& handle, LogPosition after);
+std::unique_ptr<Watch> watch_rows(Handle& handle, Table table, const Range& keys, LogPosition after);
+std::unique_ptr<Watch> watch_feed(Handle& handle, Point after);
+
+// A position as it is, or one just after the commit that a ticket's token names, which must be confirmed.
+LogPosition position_for(Database& database, Position after);
+
+// Sleeps until the confirmed position is past `seen`. False at the deadline.
+bool await_progress(Handle& handle, LogPosition seen, const Deadline& deadline);
+
+}  // namespace wharf::ops
