@@ -212,6 +212,7 @@ then, so go by [the manual](../README.md#documents) for how Wharf works today. [
 | [changed-tests-of-0.7.2](changed-tests-of-0.7.2.md) | A verdict on each test that 0.7.2 changed |
 | [changed-tests-of-0.7.3](changed-tests-of-0.7.3.md) | A verdict on each test that 0.7.3 changed |
 | [changed-tests-of-0.8.0](changed-tests-of-0.8.0.md) | A verdict on each test that 0.8.0 changed |
+| [fault-scripts-of-0.8.0](fault-scripts-of-0.8.0.md) | The fault scripts on 0.8.0, and those whose set-up had to change |
 | [review-of-0.6](review-of-0.6.md) | A reading of 0.6's files, log and cluster, and a verdict on each changed test |
 | [system-calls](system-calls.md) | Each system call against its manual page |
 | [library-calls](library-calls.md) | Sockets, mappings and libraries against their manuals |
