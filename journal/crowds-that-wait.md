@@ -44,6 +44,9 @@ Here each period of the clock has four seats of its own. A paused holder's seat 
 I first took the period for a mere bound on a pause. But it is also a floor on the rate of admission. With 20 ms that was 200 opens a second, more than the cores could finish, so the herd was soon all inside.
 With 100 ms the lock calls are 4% of the profile, where they had been 56%.
 
+**A mistake that a planted bug caught.** The simulator excuses a late open while a paused opener holds an exclusive lock, which meant a first opener. A seat is such a lock too, so every paused opener became an excuse,
+and `joiner_holds_ended_session` survived 30,000 seeds. The excuse now passes over seats.
+
 ## Not done
 
 - The queue of wide commits, the exclusive gate, the first commit's mark and the waits for a quorum still nap in their own ways.

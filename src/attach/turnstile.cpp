@@ -7,8 +7,7 @@ namespace {
 
 using platform::Nanos;
 
-constexpr uint64_t seats_per_period = 4, periods = 1 << 16;
-constexpr uint64_t all_seats = uint64_t{3} << 59;  // the first byte of them
+constexpr uint64_t seats_per_period = 4, periods = Turnstile::seat_bytes.size / seats_per_period;
 constexpr Nanos period = 100 * platform::millisecond;
 
 // A waiter sleeps for about this share of the time that it has waited.
@@ -16,7 +15,8 @@ constexpr Nanos nap_share = 4, nap_min = 200 * platform::microsecond;
 
 // Each time namespace has its own monotonic clock, but all share the date.
 uint64_t first_seat_now() {
-  return all_seats + static_cast<uint64_t>(platform::file_time_now() / period) % periods * seats_per_period;
+  return Turnstile::seat_bytes.offset +
+         static_cast<uint64_t>(platform::file_time_now() / period) % periods * seats_per_period;
 }
 
 }  // namespace

@@ -12,6 +12,8 @@ namespace wharf {
 
 class Turnstile {
  public:
+  static constexpr platform::ByteRange seat_bytes{uint64_t{3} << 59, uint64_t{1} << 18};
+
   explicit Turnstile(const platform::File& main) : main_(main) {}
 
   // Before each attempt to attach, with the main file open for writing. It returns with a seat of this period, or at the deadline.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "attach/turnstile.h"
 #include "base/fail.h"
 #include "platform/door.h"
 
@@ -93,7 +94,9 @@ std::optional<platform::ByteRange> FileSystem::blocker(int descriptor, uint64_t 
 
 bool FileSystem::locks_exclusively(const Process& owner, std::string_view suffix) {
   return std::ranges::any_of(locks_, [&](const Lock& lock) {
-    return lock.kind == LockKind::exclusive && lock.begin < platform::Door::proof_bytes.offset &&
+    // A seat gives its holder no right to hold up anyone.
+    const bool is_seat = lock.begin - Turnstile::seat_bytes.offset < Turnstile::seat_bytes.size;
+    return lock.kind == LockKind::exclusive && !is_seat && lock.begin < platform::Door::proof_bytes.offset &&
            description(lock.descriptor).owner == &owner &&
            description(lock.descriptor).inode->file.name().ends_with(suffix);
   });
