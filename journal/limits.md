@@ -135,6 +135,7 @@ The first two of these cures are not built, so what they would cure is a bug.
   In a trial on ext4 and tmpfs it noticed `cp`, `cat >`, `dd` and Python's `copyfile`, which the row's script uses, and missed only `dd conv=notrunc`. A handle that opens after the copy has no such sign, so it must ask an older one.
 - **Four voters, or six.** Of four, commits need three, and an election needs only two sure reports, so the two quorums can share just one host. With three reports they share two, and one dead voter still stops nothing.
   This one has since been built, and `Record.OfFourVotersAnElectionNeedsThreeSureReports` tests it. The model has three nodes, for which the rule is the same as before.
+  My first rule went by the number of voters. Five hosts that have lost two are down to four voters, and a restart then stopped them, which a test caught. So it goes by the hosts that may vote.
 
 ## What is not here
 

@@ -31,9 +31,17 @@ bool most_lack_logs(const Record& record) {
   });
 }
 
+// So many that the other voters are no quorum, and they share a host with every commit's. Four or six hosts can afford to share two, and so
+// outvote one that was restored with its memory. Five that are down to four voters cannot, since they must outlast a second loss.
+size_t sure_reports_needed(const Record& record) {
+  const size_t voters = record.voters.size();
+  const auto may_vote = [](const auto& peer) { return peer.second.duty == Duty::vote; };
+  const bool shares_two = voters > 2 && std::ranges::count_if(record.peers, may_vote) % 2 == 0;
+  return shares_two ? majority_of(voters) : voters - majority_of(voters) + 1;
+}
+
 // The reports of all the voters include a whole quorum, of which somebody has not forgotten. Failing that, the sure
-// ones count if they are a quorum. Two of four would share only one host with a commit's quorum, and that one might have been
-// restored with its memory. Of two voters one is enough, since both have every commit.
+// ones count if there are enough.
 // The last primary is enough if it is sure, since it synced each commit before that was confirmed.
 Names counted_reports(const Record& record) {
   Names all;
@@ -46,7 +54,7 @@ Names counted_reports(const Record& record) {
   }
   const size_t majority = majority_of(record.voters.size());
   if (all == record.voters && empty < majority) return all;
-  if (sure.size() >= (record.voters.size() == 2 ? 1 : majority)) return sure;
+  if (sure.size() >= sure_reports_needed(record)) return sure;
   if (const auto last = record.reports.find(record.opener); last != record.reports.end() && last->second.sure)
     return sure;
   return {};
