@@ -3,7 +3,7 @@
 set -euo pipefail
 command_path=$(realpath "$1")
 faults=$(realpath "$3")
-fixtures=$(realpath "$(dirname "$0")/../../tests/fixtures")
+fixtures=$(realpath "$(dirname "$0")/../tests/fixtures")
 scratch=$(mktemp -d)
 trap 'jobs -p | xargs --no-run-if-empty kill; rm -rf "$scratch"' EXIT
 cd "$scratch"
