@@ -197,6 +197,7 @@ then, so go by [the manual](../README.md#documents) for how Wharf works today. [
 | [costs-of-0.7.1](costs-of-0.7.1.md) | What the fixes of 0.7.1 cost |
 | [costs-of-0.7.2](costs-of-0.7.2.md) | What the fixes of 0.7.2 cost |
 | [costs-of-0.7.3](costs-of-0.7.3.md) | What all the fixes since 0.6.0 cost |
+| [costs-of-0.8.0](costs-of-0.8.0.md) | The main job on 0.8.0 beside 0.7.3 |
 | [performance-history](performance-history.md) | The figures of earlier commits |
 
 ## Checks, and what they found

@@ -7,3 +7,13 @@ Two costs were seen by a tester (a model) on a busy machine, so they are rough. 
 Cached gets were 35% to 40% slower, and an onlooker beside a busy thread fell from over 10,000 gets a second to about 2,000.
 
 The second comparison of the log's copies in a recovery was not timed by itself. Each bug's page in [bugs/](bugs) has its own cost.
+
+## The last timing
+
+Commit 80070456 of 0.7.3 and release 0.6.0 (3fdcd5a2) ran in turn, three times each, on an idle 32-core guest. Times are in milliseconds.
+
+| options of `gateway` | figure | 0.7.3 | 0.6.0 |
+|---|---|---|---|
+| `--gb 2 --seconds 8`, saturated | thousands of commits/s | 95; 93; 94 | 98; 94; 87 |
+| `--gb 2 --seconds 20 --rate 25000 --faults` | p99 | 1.08; 1.03; 1.03 | 1.05; 1.11; 1.18 |
+| a quorum on one disk, at 25,000/s | p99 | 5.2; 6.4; 7.0 | 4.5; 5.8; 6.2 |

@@ -204,7 +204,9 @@ testOnDatabase("a body's pending promise is seen in a program that inspects in c
     txn.put(table, 'first', 'half');
     new Promise(() => {});
   });
-  await assert.rejects(update, /nothing was committed/).finally(() => (inspect.defaultOptions.colors = false));
+  await assert
+    .rejects(update, /nothing was committed/)
+    .finally(() => (inspect.defaultOptions.colors = false));
   assert.deepEqual(keysIn(fixture), []);
 });
 
