@@ -28,7 +28,8 @@ The waits for the cap, the throttle, a truncate and the log's zeros use it.
 | 48 writers, with both | 343,348 | none | 0 | 0 |
 
 The last two changes were not kept. More patience spared takeovers and gained no commits. The longer delay let a whole crowd sleep and wake together, which made a longer stop than the cap does.
-**So the stop is gone, but the crowd still reaches the cap, and makes a tenth of what 48 processes make.** Admission needs a queue that spreads the waiters out. The draft of one counted tickets in bytes, and moved by the clock at the paced rate, so that nobody had to hand anything on. It was never run.
+**So the stop is gone, but the crowd still reaches the cap, and makes a tenth of what 48 processes make.** A third run, of the release's last code, made 47,234 commits with a longest stop of 1.6 s, but three calls gave `busy`, so the script does not always pass. Nothing orders those who wait at the cap.
+Admission needs a queue that spreads the waiters out. The draft of one counted tickets in bytes, and moved by the clock at the paced rate, so that nobody had to hand anything on. It was never run.
 
 ## A turnstile for opens
 
