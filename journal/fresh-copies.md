@@ -16,7 +16,7 @@ No program can set a file's time of change back. So the last close claims the ch
 A first opener that finds a later change takes the file for a copy. It compares the first 64 MiB with the disk, and stores everything if they differ. Otherwise it drops the cache. So a closed or crashed database keeps its cache, and a `chmod` or a rename costs it once.
 
 **What is left.** A copy passes if it was taken from this very state of the file, and was put back within a tick of the clock after the close, or within three seconds of a crash. The disk must also fail just then, and another program take the error.
-That is the limit on plain copies of a live database, which these seconds extend.
+That resembles the limit on plain copies of a live database, but nothing proves that no design can cure it. It is therefore an open bug, which the README lists. It has no test yet.
 On FUSE, dropping the cache does not reach the file system underneath, so a copy there can still pass. Wharf refuses FUSE by default, since its syncs and locks prove nothing either.
 
 **Tests.** `Unstored.ACopyThatIsPutBackUnchangedIsStored` and `Unstored.TheFarEndOfAFileThatAStrangerHasWrittenIsReadFromTheDisk`. `Unstored.AFileThatOnlySessionsHaveWrittenIsNotReadWhole` shows that an ordinary open does neither.
