@@ -1,6 +1,9 @@
 // feed enable, disable, status, read and expire.
+#include <cmath>
+
 #include "commands.h"
 #include "common/feed_names.h"
+#include "common/utf8.h"
 #include "formats/bytes.h"
 #include "formats/dump.h"
 #include "formats/times.h"
@@ -22,13 +25,90 @@ struct Arguments {
   Word after, since, until, through, before, table, label;
   bool snapshot = false;
   bool follow = false;
+  bool decodes = false;
   uint64_t limit = UINT64_MAX;
 };
+
+// A name with the usual suffix for bytes could be another column's.
+std::string column_member(const std::string& column, Bytes bytes) {
+  return is_utf8(bytes) ? json_member(column.c_str(), bytes)
+                        : fmt::format(R"("{}":{{"hex":"{}"}})", column, to_hex(bytes));
+}
+
+std::string json_of(const records::Record& record) {
+  std::string members;
+  for (size_t place = 0; place < record.values.size(); ++place) {
+    const std::string& column = record.schema->columns[place].name;
+    const records::Value& value = record.values[place];
+    if (place > 0) members += ',';
+    if (const auto* text = std::get_if<std::string>(&value)) {
+      members += column_member(column, *text);
+    } else if (const auto* blob = std::get_if<records::Blob>(&value)) {
+      members += column_member(column, blob->bytes);
+    } else if (const auto* whole = std::get_if<int64_t>(&value)) {
+      members += fmt::format(R"("{}":{})", column, *whole);
+    } else if (const auto* real = std::get_if<double>(&value)) {
+      members += fmt::format(R"("{}":{})", column,
+                             std::isinf(*real) ? (*real < 0 ? "-1e999" : "1e999") : fmt::to_string(*real));
+    } else {
+      members += fmt::format(R"("{}":null)", column);
+    }
+  }
+  return '{' + members + '}';
+}
+
+// Gives the members that stand for a change of a record.
+class RecordDecoder {
+ public:
+  explicit RecordDecoder(Database& database) : database_(database) {}
+
+  // Nullopt for a plain row, and for one whose records have been dropped since.
+  std::optional<std::string> members_of(Point commit, const RowChange& change) {
+    const std::optional<std::string> name = records::find_owner(change.table);
+    const records::Records* table =
+        name && change.kind <= RowChange::Kind::erase ? find(*name, commit) : nullptr;
+    if (table == nullptr) return std::nullopt;
+    std::string members;
+    const auto add = [&](const char* member, std::optional<Bytes> row) {
+      const std::optional<records::Record> record = table->decode(database_, commit, change.key, row);
+      if (record) members += fmt::format(R"(,"{}":{})", member, json_of(*record));
+      return record.has_value();
+    };
+    const bool is_whole = add("key", std::nullopt) && (!change.value || add("value", change.value)) &&
+                          (!change.old_value || add("old_value", change.old_value));
+    return is_whole ? std::optional(members) : std::nullopt;
+  }
+
+ private:
+  const records::Records* find(const std::string& name, Point commit) try {
+    if (!opened_.contains(name)) {
+      Snapshot snapshot = database_.snapshot(Freshness::at_least(commit));
+      opened_.emplace(name, records::Records::open(snapshot, name));
+    }
+    return &opened_.at(name);
+  } catch (const Error& error) {
+    if (error.code() != Errc::not_found) throw;
+    return nullptr;
+  }
+
+  Database& database_;
+  std::map<std::string, records::Records> opened_;
+};
+
+bool is_of_an_index(Bytes table) {
+  const std::optional<std::string> name = records::find_owner(table);
+  return name && table != records::rows_table_name(*name);
+}
 
 // One line of JSON for each change. The last of a commit says so, so a line is held until the next is known.
 class ChangeLines {
  public:
+  ChangeLines(Database& database, bool decodes) {
+    if (decodes) decoder_.emplace(database);
+  }
+
   void begin_commit(Point point, const FeedCommit* commit) {
+    point_ = point;
     head_ = fmt::format(R"({{"point":"{}")", point_text(point));
     if (commit == nullptr) return;
     head_ += fmt::format(R"(,"time":"{}")", time_text(commit->time));
@@ -36,6 +116,7 @@ class ChangeLines {
   }
 
   void add(const RowChange& change) {
+    if (decoder_ && is_of_an_index(change.table)) return;
     if (!held_.empty()) write_out(held_ + "}\n");
     held_ = fmt::format(R"({},"op":"{}")", head_, name_of(change.kind));
     const auto add_bytes = [&](const char* name, std::optional<Bytes> bytes) {
@@ -43,10 +124,15 @@ class ChangeLines {
     };
     using enum RowChange::Kind;
     if (!change.all_tables) add_bytes("table", change.table);
-    if (change.kind <= erase_range) add_bytes("key", change.key);
-    add_bytes("value", change.value);
-    add_bytes("end", change.end);
-    add_bytes("old_value", change.old_value);
+    if (const std::optional<std::string> members =
+            decoder_ ? decoder_->members_of(point_, change) : std::nullopt) {
+      held_ += *members;
+    } else {
+      if (change.kind <= erase_range) add_bytes("key", change.key);
+      add_bytes("value", change.value);
+      add_bytes("end", change.end);
+      add_bytes("old_value", change.old_value);
+    }
     if (change.kind == RowChange::Kind::add && change.value)
       held_ += fmt::format(R"(,"amount":{})", change.amount);
     if (change.kind == set_detail) add_bytes("detail", name_of(change.detail));
@@ -61,6 +147,8 @@ class ChangeLines {
   }
 
  private:
+  std::optional<RecordDecoder> decoder_;
+  Point point_;
   std::string head_;
   std::string held_;
 };
@@ -145,7 +233,7 @@ Exit status(const Program& program, const Arguments& /*given*/) {
 Point print_snapshot(const Program& program, Database& database, const Arguments& given) {
   const FeedStatus feed = status_of_feed(program, database);
   Snapshot snapshot = database.snapshot();
-  ChangeLines lines;
+  ChangeLines lines(database, given.decodes);
   lines.begin_commit(snapshot.point(), nullptr);
   for (const std::string& name : snapshot.table_names()) {
     const FeedDetail detail = detail_of(feed, name);
@@ -175,7 +263,7 @@ Exit read(const Program& program, const Arguments& given) {
   if (given.table) warn_of_names_without_changes(database, {*given.table});
   // Without --follow it ends, however fast others commit.
   const uint64_t last = given.follow ? UINT64_MAX : database.snapshot().point().number;
-  ChangeLines lines;
+  ChangeLines lines(database, given.decodes);
   for (uint64_t count = 0; count < given.limit;) {
     const FeedCommit* commit = feed.next();
     if (commit == nullptr && given.follow) {
@@ -263,6 +351,7 @@ void add_feed_commands(Program& program) {
   add_word(reader, "--until", given->until, "Stop at the first commit from this time on");
   add_word(reader, "--table", given->table, "Only this table's changes");
   add_word(reader, "--label", given->label, "Only commits with this label");
+  reader.add_flag("--records", given->decodes, "Show records by their columns, and leave their indexes out");
   reader.add_flag("-f,--follow", given->follow, "Wait for more");
   reader.add_option("-n,--limit", given->limit, "Stop after this many commits")
       ->transform(whole_number_check());

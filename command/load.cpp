@@ -336,7 +336,7 @@ void add_load_command(Program& program) {
            "Such as windows-1252, if the input is not UTF-8 or UTF-16");
   add_length_option(command, given->length);
   command.add_flag("--bulk", given->bulk,
-                   "For sorted rows and empty tables: faster, and with no 2 GiB limit");
+                   "For sorted rows and empty tables: faster, and with no scratch file");
   CLI::Option* named =
       command.add_flag("--named-only", given->named_only,
                        "Accept the output of mdb_dump -a or -s, which leaves out the unnamed database");

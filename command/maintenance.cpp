@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "commands.h"
+#include "encryption/backups.h"
 #include "formats/bytes.h"
 #include "formats/dump.h"
 #include "wharf/files.h"
@@ -18,6 +19,8 @@ struct Arguments {
   std::string file;
   std::vector<std::string> files;
   std::optional<std::string> since_file;
+  std::optional<std::string> public_key_file;
+  std::optional<std::string> private_key_file;
   uint64_t since = 0;
   uint64_t read_rate = Pace().bytes_per_second;
   uint64_t move_rate = CompactOptions().pace.bytes_per_second;
@@ -51,12 +54,27 @@ Stream open_stream(const std::string& name, Database* database = nullptr) {
   return stream;
 }
 
-ReadBytes read_in_turn(const std::vector<std::string>& names) {
-  return [names, next = size_t{0}, stream = Stream()](std::span<char> into) mutable -> size_t {
-    for (; next < names.size(); ++next, stream.reset()) {
-      const bool at_start = !stream;
-      if (at_start) stream = open_stream(names[next]);
-      if (const size_t count = read_from(stream.get(), names[next], into)) return count;
+ReadBytes reader_of(const std::string& name) {
+  return [name, stream = open_stream(name)](std::span<char> into) {
+    return read_from(stream.get(), name, into);
+  };
+}
+
+// The library reads the other files itself.
+bool needs_streams(const Arguments& given) {
+  return std::ranges::any_of(
+      given.files, [](const std::string& name) { return is_stream(name) || encryption::is_encrypted(name); });
+}
+
+ReadBytes read_in_turn(const Arguments& given) {
+  std::vector<encryption::PrivateKey> keys;
+  if (given.private_key_file) keys = encryption::PrivateKey::read_all(*given.private_key_file);
+  return [names = given.files, keys, next = size_t{0},
+          input = ReadBytes()](std::span<char> into) mutable -> size_t {
+    for (; next < names.size(); ++next, input = nullptr) {
+      const bool at_start = !input;
+      if (at_start) input = encryption::decrypt_backups(keys, reader_of(names[next]), names[next]);
+      if (const size_t count = input(into)) return count;
       if (at_start) {
         throw Error(
             Errc::corrupt,
@@ -87,22 +105,55 @@ Exit judge(const BackupInfo& info) {
   return damaged;
 }
 
+BackupInfo describe_file(const fs::path& file) {
+  return encryption::is_encrypted(file) ? encryption::describe_encrypted_backup(file) : describe_backup(file);
+}
+
+// With no key, nothing shows what a chain could do without. So only a sound, full backup replaces another.
+BackupInfo back_up_encrypted(Database& database, const std::string& name, const BackupOptions& options,
+                             const std::function<BackupInfo(const WriteBytes&)>& write) {
+  if (std::error_code unknown;
+      fs::exists(name, unknown) && (options.since != 0 || !encryption::is_encrypted(name))) {
+    throw Error(Errc::invalid_argument,
+                name +
+                    ": exists, and was left untouched. An encrypted backup replaces only another, and "
+                    "only if it is a full one; back up to a new name");
+  }
+  ExportFile file(name, database);
+  const BackupInfo info = write([&](Bytes bytes) { file.append(bytes); });
+  check_not_stopped();
+  info.since == 0 && info.lost_pages == 0 ? file.publish_over(encryption::envelope_magic) : file.publish();
+  return info;
+}
+
 Exit back_up(const Program& program, const Arguments& given, ProgressBar& bar) {
   BackupOptions options{.since = given.since,
                         .pace = {given.read_rate, bar.callback()},
                         .with_feed = given.with_feed,
                         .allow_damage = given.allow_damage};
-  const BackupInfo earlier = given.since_file ? describe_backup(*given.since_file) : BackupInfo{};
+  const BackupInfo earlier = given.since_file ? describe_file(*given.since_file) : BackupInfo{};
   if (given.since_file) {
     options.since = earlier.next_since;
     options.database_id = earlier.database_id;
+    options.point = earlier.point;
+  }
+  std::optional<encryption::PublicKey> key;
+  if (given.public_key_file) key = encryption::PublicKey::read(*given.public_key_file);
+  if (!key && given.since_file && encryption::is_encrypted(*given.since_file)) {
+    throw Error(Errc::invalid_argument,
+                *given.since_file + ": is encrypted, and this increment would not be; give --encrypt-to");
   }
   if (given.file != "-") program.check_output(given.file);
   Database database = program.open(Use::read);
   const Stream stream = is_stream(given.file) ? open_stream(given.file, &database) : nullptr;
   const WriteBytes write = [&](Bytes bytes) { write_to(stream.get(), given.file, bytes); };
-  const BackupInfo info =
-      stream ? backup(database, write, options) : backup(database, fs::path(given.file), options);
+  const auto write_plain = [&](const WriteBytes& output) { return backup(database, output, options); };
+  const auto write_backup = [&](const WriteBytes& output) {
+    return key ? encryption::encrypt_backup(*key, output, write_plain) : write_plain(output);
+  };
+  const BackupInfo info = stream ? write_backup(write)
+                          : key  ? back_up_encrypted(database, given.file, options, write_backup)
+                                 : backup(database, fs::path(given.file), options);
   bar.wipe();
   if (stream) {
     sync_stream(stream.get(), given.file);
@@ -113,10 +164,24 @@ Exit back_up(const Program& program, const Arguments& given, ProgressBar& bar) {
   return judge(info);
 }
 
+Exit verify_with_no_key(const std::vector<std::string>& names) {
+  std::vector<BackupInfo> chain;
+  for (const std::string& name : names) {
+    const ReadBytes read = [input = reader_of(name)](std::span<char> into) {
+      return check_not_stopped(), input(into);
+    };
+    encryption::verify_encrypted_backups(read, name, chain);
+  }
+  print("{}: ok, by its checksums; --decrypt-with checks its pages too: {}\n", names.back(),
+        describe(chain.back()));
+  return judge(chain.back());
+}
+
 Exit verify(const Program& /*program*/, const Arguments& given, ProgressBar& bar) {
-  const BackupInfo info = std::ranges::any_of(given.files, is_stream)
-                              ? verify_backup(read_in_turn(given.files), bar.callback())
-                              : verify_backups(paths_of(given.files), bar.callback());
+  if (!given.private_key_file && std::ranges::all_of(given.files, encryption::is_encrypted))
+    return verify_with_no_key(given.files);
+  const BackupInfo info = needs_streams(given) ? verify_backup(read_in_turn(given), bar.callback())
+                                               : verify_backups(paths_of(given.files), bar.callback());
   bar.wipe();
   print("{}: ok: {}\n", given.files.back(), describe(info));
   return judge(info);
@@ -124,9 +189,8 @@ Exit verify(const Program& /*program*/, const Arguments& given, ProgressBar& bar
 
 Exit restore_from(const Program& program, const Arguments& given, ProgressBar& bar) {
   const RestoreOptions options{given.replace, bar.callback(), given.keep_rights};
-  const BackupInfo info = std::ranges::any_of(given.files, is_stream)
-                              ? restore(read_in_turn(given.files), program.path(), options)
-                              : restore(paths_of(given.files), program.path(), options);
+  const BackupInfo info = needs_streams(given) ? restore(read_in_turn(given), program.path(), options)
+                                               : restore(paths_of(given.files), program.path(), options);
   bar.wipe();
   report_done(fmt::format("restored {} to position {}\n", program.path(), info.position));
   return judge(info);
@@ -235,6 +299,8 @@ void add_maintenance_commands(Program& program) {
   backer.add_flag("--with-feed", given->with_feed, "Keep the feed, which holds rows that have been erased");
   backer.add_flag("--allow-damage", given->allow_damage,
                   "Mark damaged pages as lost, store the rest, and exit with 3");
+  add_word(backer, "--encrypt-to", given->public_key_file, "Encrypt it to the public key in this file")
+      ->check(path_check());
   add_rate_option(backer, given->read_rate);
 
   CLI::App& verifier =
@@ -255,6 +321,10 @@ void add_maintenance_commands(Program& program) {
   restorer.add_flag("--replace", given->replace, "Even if DB has been written, or is another file");
   restorer.add_flag("--keep-rights", given->keep_rights,
                     "Keep DB's owner and mode, even if another user could have put it there");
+  for (CLI::App* reader : {&verifier, &restorer})
+    add_word(*reader, "--decrypt-with", given->private_key_file,
+             "The file of private keys, for encrypted backups")
+        ->check(path_check());
 
   add_rate_option(
       add("check", "Verify every page and the whole structure", "  wharf check port.db --rate 0", check_all),

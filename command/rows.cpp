@@ -159,7 +159,7 @@ Exit watch(const Program& program, const Arguments& given) {
   {
     Snapshot snapshot = database.snapshot();
     if (given.table) table = existing_table(program, snapshot, *given.table);
-    seen = given.after.value_or(snapshot.position());
+    seen = given.after ? *given.after : snapshot.position();
   }
   fmt::print(stderr, "watching from position {}\n", seen);
   const std::chrono::nanoseconds timeout = given.seconds ? duration_of(*given.seconds) : no_timeout;

@@ -74,8 +74,8 @@ std::string explained(std::string_view message, Snapshot& snapshot) {
     return escaped(message);
   return escaped(message) +
          ". This file holds a SQLite database, whose tables `wharf sql` does not read; query them with "
-         "sqlite3 and "
-         "the extension, wharf.so";
+         "sqlite3 and " +
+         (sqlite::has_sql_on_rows(snapshot) ? "the library of docs/guide/sql.md" : "the extension, wharf.so");
 }
 
 Exit sql(const Program& program, const Arguments& given) {

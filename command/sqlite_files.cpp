@@ -2,7 +2,9 @@
 #include <sqlite3.h>
 
 #include "commands.h"
+#include "sql_rows.h"
 #include "sqlite/stored_file.h"
+#include "sqlite_rows/store/head.h"
 #include "wharf/files.h"
 
 namespace wharf::cli {
@@ -104,21 +106,31 @@ class Connection {
 };
 
 // A first opener makes a database of an empty file, and keeps its rights.
-void create_for_import(const std::string& target, const std::string& source) {
+void create_for_import(const std::string& target, const std::string& source,
+                       const std::function<void()>& check_source) {
   ExportFile empty(target, source);
-  Connection(source).begin_reading();  // so that a wrong source leaves no database
+  check_source();  // so that a wrong source leaves no database
   if (fs::exists(target)) return check_may_copy_into(target, source);
   fs::permissions(empty.temporary_path(), fs::perms::owner_write,
                   fs::perm_options::add | fs::perm_options::nofollow);
   empty.publish();
 }
 
+Exit import_rows(const Program& program, const std::string& name) {
+  create_for_import(program.path(), name, [&] { const RowsCopy readable(name); });
+  const Database database = program.open(Program::Use::create);
+  RowsCopy(name).into_rows(program.path());
+  report_done(fmt::format("imported {} as rows\n", name));
+  return success;
+}
+
 // While its log is empty, a reader keeps SQLite's main file from changing. Otherwise only a copy has all the pages.
-Exit import_file(const Program& program, const std::string& name) {
+Exit import_file(const Program& program, const std::string& name, bool as_rows) {
   if (!fs::exists(name))
     fail(Errc::not_found, name,
          "there is no such file; name the Wharf database first, and then the SQLite file");
-  create_for_import(program.path(), name);
+  if (as_rows) return import_rows(program, name);
+  create_for_import(program.path(), name, [&] { Connection(name).begin_reading(); });
   Connection source(name);
   const uint64_t size = source.begin_reading();
   Database database = program.open(Program::Use::create);
@@ -150,9 +162,22 @@ void check_is_free(const std::string& name) {
   }
 }
 
+Exit export_rows(const Program& program, Database& database, const std::string& name) {
+  check_is_free(name);
+  ExportFile output(name, database);
+  RowsCopy(program.path()).into_sqlite_file(output.temporary_path());
+  const uint64_t size = fs::file_size(output.temporary_path());
+  check_is_free(name);
+  output.publish();
+  report_done(fmt::format("exported {} to {}\n", size_text(static_cast<double>(size)), name));
+  return success;
+}
+
 Exit export_file(const Program& program, const std::string& name) {
   Database database = program.open(Program::Use::read);
   Snapshot snapshot = database.snapshot();
+  if (sqlite_rows::layout_of(snapshot) == sqlite_rows::Layout::rows)
+    return export_rows(program, database, name);
   StoredFile stored(program.path());
   stored.open(snapshot);
   if (stored.size() == 0)
@@ -179,9 +204,12 @@ Exit export_file(const Program& program, const std::string& name) {
 
 void add_sqlite_commands(Program& program) {
   const auto name = std::make_shared<std::string>();
-  CLI::App& importing = program.add(
-      "import", "Copy a SQLite file in, for programs that use the SQLite extension",
-      "  wharf import app.db old.sqlite3", [&program, name] { return import_file(program, *name); });
+  const auto as_rows = std::make_shared<bool>();
+  CLI::App& importing =
+      program.add("import", "Copy a SQLite file in, for SQL on rows or for the SQLite extension",
+                  "  wharf import --rows app.db old.sqlite3\n  wharf import app.db old.sqlite3",
+                  [&program, name, as_rows] { return import_file(program, *name, *as_rows); });
+  importing.add_flag("--rows", *as_rows, "Store it as rows, so that writers run side by side");
   importing.add_option("FILE", *name, "The SQLite file, which may be in use")
       ->required()
       ->check(path_check());

@@ -1,6 +1,6 @@
 # What the fixes up to 0.7.3 cost
 
-[The manual](../docs/performance.md#this-release) has the runs of commit 80070456 in turn with 0.6.0. One host shows no clear change. A quorum's p99 was longer in each pair, by 10% to 16%, and so was its longest wait: 40, 37 and 38 ms against 21, 27 and 29.
+The manual of that release, `docs/performance.md` at commit 8c80fc18, has the runs of commit 80070456 in turn with 0.6.0. One host shows no clear change. A quorum's p99 was longer in each pair, by 10% to 16%, and so was its longest wait: 40, 37 and 38 ms against 21, 27 and 29.
 The cause was not looked for. Each round of the three workloads also took 3 to 4 s longer in all, outside the timed parts; those include loading, checking and recovering.
 
 Two costs were seen by a tester (a model) on a busy machine, so they are rough. Both are of Python with threads on an overlay, where a read now always releases the GIL.

@@ -25,21 +25,34 @@ In one run the power is cut during a flush, which tears the same sector of both 
 then goes back to its earlier contents in both copies, such as zeros. The bytes are the same. A second sync in each flush would store a witness, but that moves the silence from two faults to three, since the witness can go bad too.
 It [held 17,000 of 25,000 commits a second](bugs/damaged-last-flush-passes-for-torn.md) on a slow disk. Any number of copies can be lost together, so some number must be assumed.
 
-This does not cover damage that leaves other bytes than a tear could, which [has a cure](#the-attempt-to-refute-these-proofs).
+The same bytes also come from a tear in one copy beside rot in the other, or from a failed write that left a new segment's first block unreadable. In both of those nothing was confirmed, and one bad copy or a failed write must not stop the database.
+A free segment may be given back to the file system at any time, so zeros at a segment's start always count as earlier contents. All other damage [is refused](torn-or-damaged.md).
 
 Wharf refuses the open if either note survives. Run, with *one* damaged record: SQLite dropped it in silence, PostgreSQL dropped it with one line in its log, and LMDB served the damaged value.
 
 ### A file is copied over a live database
 
 Linux has no write that depends on a file's content, and no mandatory lock. A lease would make `cp` wait, but only a file's sole opener can hold one. So a process can be paused between its last check and its write, the
-stranger can write meanwhile, and the late write lands in the copy.
+stranger can write meanwhile, and the late write lands in the copy. In the same way, a commit can be confirmed on top of a copy that came after its last check, and that the disk then fails to store.
+
+### A copy is opened before it has ended
+
+A copier that sets the length first, or writes in place, can be paused when all that it has yet to write is there already: zeros, say, for the file's spare room. It need not even have the file open meanwhile. That run leaves the same bytes as one in which it has ended, where
+the file must take commits. Its later writes then land on their blocks. The same holds for a file that ends anywhere in its spare room and has no record of its length, as earlier releases leave it.
+
+The row once covered every unfinished copy, and that was [refuted](unfinished-copies.md).
 
 ### A plain copy of a live database is put back over it
 
 The same holds the other way round: a stranger can replace any block after any check. A copy that has the live header and root may lack any one block, so if it is written back without truncating the file, a check that is sure must read every block that the root leads to, and
-do so again before every acknowledgement. Even then the block can be replaced just afterwards. Wharf [samples each checkpoint's writes](bugs/copy-that-read-the-header-last.md), and checksums report the rest as damage.
-A copy that truncates the file first, as `cp` does, leaves a sign, and [has a cure](#the-attempt-to-refute-these-proofs).
+do so again before every acknowledgement. Even then the block can be replaced just afterwards. Wharf [keeps a tally in the header](bugs/copy-from-a-checkpoint-passes.md), and checksums report the rest as damage.
+A copy that truncates the file first, as `cp` does, leaves a sign, and [is noticed](tripwire.md).
 For both rows, SQLite's manual says that it has no defence, and the others' files are as open.
+
+### A copy on FUSE that the disk failed to store
+
+The FUSE server reads its own file through the page cache, which has the bytes that the disk lacks, and its sync succeeds once another program has taken the error. So every call gives the same answer as in a run in which the disk stored the copy.
+Only writing the whole file again would store it. A server need not keep attributes or times, so no open can tell a copy, and every open would have to do that. The disk's model asks that a read which passes by the cache comes from the disk, and FUSE is refused by default.
 
 ### ext4 with no journal, or with `fast_commit`
 
@@ -57,6 +70,14 @@ open, and would still upgrade the torn copy.
 
 No code of Wharf's runs. LMDB's open either fails, and such a program deletes the file, or succeeds, and the program overwrites the file as LMDB's. The `unlink` is the same call as a deliberate purge, and the program does the same
 to LMDB's own file after any error. To keep the rows under another name would bring back what a program deletes on purpose, and leave them out of its copies of `data.mdb`. Wharf's header gives `MDB_VERSION_MISMATCH`, which saves the programs that delete only after `MDB_INVALID`.
+
+### A SQLite connection outside WAL mode copies its file
+
+This once covered every connection that had not asked for WAL mode, on the ground that SQLite calls a VFS at a checkpoint only if its pager has a WAL open. That was [refuted](sqlite-wal-mode.md#connections-that-set-no-mode).
+What remains is a program that has set a rollback mode. SQLite has no checkpoints there, so such a program copies the file between two transactions with no call at all, and that run makes the very calls of one that only commits.
+The copy is whole only if every commit reaches the main file, which is a database without a log. So it is one more plain copy of a live database.
+
+The copy is refused when it is opened, so it gives no wrong row.
 
 ### The program that feeds a pipe is killed
 
@@ -127,15 +148,17 @@ A model that wrote none of the code and none of the proofs made this check. It i
 | A setting of the clock that nothing recorded | A `timerfd` that is cancelled when the clock is set | It holds while no process runs. Beside a running archiver the timer would close the gap between two rounds |
 | What random bits leave of a rollback | Sign the tickets, or keep one digest of them all | It holds. The restored machine has the same key, and a ticket cannot carry a proof about later commits |
 
-The first two of these cures are not built, so what they would cure is a bug.
+The first two of these cures were not built then, so what they would cure was a bug.
 
-- **Rot in the last flush.** The disk's model says that a torn sector is old or new. So give each sector of the log a checksum of its own, which an old sector passes too. A sector of the tail that fails it in both copies was damaged, and the open is refused.
-  That needs a new format of the log and no second sync. It covers the row's script, which changes two bytes. Its price is that a disk which garbles sectors in a power cut, as the simulator's can, would need a salvage where it opens today.
+- **Rot in the last flush.** The disk's model says that a torn sector is old or new, so a sector that is neither was damaged. The sketch gave each sector a checksum of its own.
+  [What was built](torn-or-damaged.md) logs the sums of the old sectors instead.
 - **A copy that truncates first.** Each handle maps the file's first page privately, and changes one byte. A truncation discards that page, so one load beside each of today's looks shows that the file was written anew.
-  In a trial on ext4 and tmpfs it noticed `cp`, `cat >`, `dd` and Python's `copyfile`, which the row's script uses, and missed only `dd conv=notrunc`. A handle that opens after the copy has no such sign, so it must ask an older one.
+  In a trial on ext4 and tmpfs it noticed `cp`, `cat >`, `dd` and Python's `copyfile`, which the row's script uses, and missed only `dd conv=notrunc`. A handle that opens after the copy has no such sign. This one [has since been built](tripwire.md).
 - **Four voters, or six.** Of four, commits need three, and an election needs only two sure reports, so the two quorums can share just one host. With three reports they share two, and one dead voter still stops nothing.
   This one has since been built, and `Record.OfFourVotersAnElectionNeedsThreeSureReports` tests it. The model has three nodes, for which the rule is the same as before.
   My first rule went by the number of voters. Five hosts that have lost two are down to four voters, and a restart then stopped them, which a test caught. So it goes by the hosts that may vote.
+
+A watch from a number that two histories have both given out has [its own proof](watches-and-other-histories.md#two-histories-with-the-very-same-number).
 
 ## What is not here
 
@@ -144,10 +167,8 @@ That trades a stop for a loss, so it was not built, and the row stays among the 
 
 ### A machine that is rolled back and commits before any sign
 
-This is still a bug, and no limit. Let a snapshot with memory be taken after commit *n*, and let the restored machine make *j* commits before it [sees a sign](rollbacks.md), counting any that was already built.
-Then the tickets and points of the undone commits *n* + 1 to *n* + *j* can be confirmed, and an increment can be built on a backup that was taken among those positions of the log. No others can: the next commit stores a new tag and ends the old epoch at *n* + *j*.
-If no sign ever comes, *j* grows until the session ends.
+Let a snapshot with memory be taken after commit *n*, and let the restored machine make *j* commits before it [sees a sign](rollbacks.md). Until something from outside reaches it, it has the same state and inputs as the first run had.
+The processor's random numbers are such an input, and [nonces](rollbacks.md#random-bits) use them. Two things are left that no design can fix.
 
-No better sign can close that. Until something from outside reaches it, the restored machine has the same state and inputs as the first run had, and so gives the same names to its commits.
-But the processor's random numbers are such an input, so random bits in each commit would tell the two apart, and [that cure](rollbacks.md#random-bits) was not built.
-Only its own remainder has a proof. The snapshot can fall before any commit, so to refuse an undone ticket with a chance of 1 - 2^-*b*, the database must keep *b* bits for every commit that it still answers for.
+- **Forgotten nonces.** The snapshot can fall before any commit. So to refuse an undone name with a chance of 1 - 2^-*b*, the database must keep *b* bits for every commit that it still answers for. A file of bounded size must then either refuse old good names, or accept old undone ones.
+- **Chance.** A ticket has 61 bits. If good tickets are never refused, and *N* commits have had their *b* bits forgotten, then *N* 2^*b* of all tickets pass. So the chances that an undone ticket and a foreign one pass multiply to at least *N* / 2^61.

@@ -1,6 +1,6 @@
 # Performance of earlier commits
 
-The figures of [0.2.0](#release-020), [0.3.0](#release-030), [0.4.0](#release-040) and [0.5.0](#release-050) are at the end, after those of [format 2 at the switch](#format-2-at-the-switch) and of [the work on it](#the-roofline-work-against-earlier-commits).
+The figures of [0.2.0](#release-020), [0.3.0](#release-030), [0.4.0](#release-040), [0.5.0](#release-050), [0.6](#release-06) and [an early 0.9.0](#release-090-before-its-last-changes) are at the end, after those of [format 2 at the switch](#format-2-at-the-switch) and of [the work on it](#the-roofline-work-against-earlier-commits).
 What comes before those was `docs/performance.md` until 0.2.0. Every figure in that is of format 1, and "now" means 0.1.0. It stays for its goals, its misses and the
 situations that have not been timed since. [Today's figures](../docs/performance.md) are elsewhere. Its two plots are in `docs/` at commit 5261867.
 
@@ -884,3 +884,241 @@ This release's first run was slow for its first 5 s only, just after a run of 0.
 The last round ended with two minutes beside an archiver, on 2 GB at 25,000/s with faults, with the archive in memory. It was to show whether [the kept log's growth](archive.md#figures) raises the writers' p99, and it could not.
 At 70% steal, p99 was 495 and 772 ms in two periods before the archiver began, and 377 to 4,261 in four after. Still, the archive lagged by at most 1.23 s, had no gap, and restored the right rows.
 Its base was restored at 456 MB/s, and 2.9 million more commits added 5.2 s.
+
+## Release 0.6
+
+These were in `docs/performance.md` until 0.9.0.
+
+**This section is of release 0.6, at commit f44051864,** and was not measured again.
+That commit was built with `-O2 -DNDEBUG`, and ran with default options.
+The machines are 32-core AMD EPYC guests with 128 GiB of memory and ext4 without a journal, which ran nothing else. The runs on 40 GB shared one guest, and those on 2 GB another.
+Their hosts have other tenants. *Steal* is the time that the guest's processors waited for the host's, as a share of the time that they ran.
+
+Unless stated, everything ran three times, with seeds 601 to 603, and a cell gives the three runs in order. No run is left out, and times are in milliseconds. Every run of `wharf-bench` checked every answer, and none was wrong.
+[Running the benchmarks](../docs/reference/benchmarks.md) defines the workload and the terms, and the journal has [earlier releases' figures](performance-history.md).
+
+**Only one run here counts as [sustained](../docs/reference/benchmarks.md#the-figures).** None had a warm-up, and each began with a new log. Under the main job a log [grows for about eight minutes](narrow-window.md), to some 700 MB, and no run lasted that long.
+
+### The main job, in 0.6
+
+This is `wharf-bench gateway --gb 40 --rate 25000 --faults`, with 48 processes. The file was loaded once, in 151 s.
+
+| | the local disk, 125 s | a cloud volume, 65 s | aim |
+|---|---|---|---|
+| p50 | 0.43; 0.45; 0.44 | 3.5; 4.3; 4.0 | |
+| **p99** | **1.16; 1.20; 1.18** | **18.1; 20.4; 19.1** | twice the floor: missed on both |
+| the floor's p99 | 0.42; 0.38; 0.38 | 5.9; 5.8; 5.8 | |
+| p99.9 | 2.8; 2.4; 2.6 | 28; 31; 28 | 3 on the local disk: met |
+| longest wait | 56; 13; 14 | 49; 54; 48 | |
+| arrivals dropped or left out, % | 3.6; 3.1; 3.3 | 3.1; 3.6; 3.1 | under 5: met |
+| the rate held | yes; yes; yes | yes; yes; yes | met |
+| log resets | 68; 68; 68 | 29; 29; 29 | |
+| sustained | no; no; yes | no; no; no | |
+| CPU a commit, µs | 173; 185; 182 | 201; 217; 209 | 100: missed |
+| device bytes a commit | 3,326; 3,491; 3,576 | 2,289; 2,333; 2,457 | |
+| peak of the side files, MB | 310; 319; 319 | 159; 159; 160 | |
+| reopening after all are killed | 206; 174; 200 | 110; 167; 122 | |
+| steal, % | 0.1; 0.1; 0.1 | 0.7; 0.4; 0.4 | |
+
+Checkpoints kept up in all six runs. Five are not sustained only because no report finished its 60 s at full pace. The faults strike the report too, and kill about seven reports in ten.
+
+The cloud volume is simulated. A cgroup caps the workers at 3,000 write requests and 125 MB a second, and a preloaded library makes each sync last 1 ms. Reads and the kernel's own write-back are not capped.
+
+The journal says where [the rest of the wait](tail-budgets.md) and [the processor time](cpu-budget.md#what-is-left) go.
+
+### Saturated and crowded, in 0.6
+
+These are bursts of `wharf-bench gateway`. Every fixed rate held.
+
+| options | commits/s | p99 | p99 of the median second | CPU a commit, µs | steal, % | aim |
+|---|---|---|---|---|---|---|
+| `--gb 40 --seconds 15` | 94,604; 85,216; 85,132 | 1.0; 1.3; 1.3 | 0.9; 1.3; 1.2 | 111; 134; 129 | 0.2; 0.5; 0.3 | 130,000/s: missed. The hardware allows about 300,000 |
+| `--gb 40 --processes 200 --seconds 15` | 149,622; 115,525; 129,592 | 3.2; 3.7; 3.5 | 3.0; 3.6; 3.2 | 157; 173; 163 | 0.1; 2.7; 1.4 | 250,000/s: missed. The hardware allows about 1,100,000 |
+| `--gb 40 --processes 200 --rate 100000 --faults --seconds 20` | 99,742; 99,370; 99,503 | 56; 20; 14 | 13; 7.1; 2.9 | 177; 183; 169 | 5.2; 2.1; 0.7 | p99 of 3: missed |
+| `--gb 2 --deferred 512 --batch 32 --seconds 3`, a pipeline | 285,184; 277,536; 291,207 | 30; 35; 39 | | 54; 55; 54 | 0.7; 1.8; 0.4 | 500,000/s: missed |
+| `--gb 2 --processes 4000 --rate 25000 --seconds 10` | 24,990; 24,993; 24,966 | 108; 7.9; 16 | 1.1; 1.1; 0.9 | 276; 270; 260 | 2.1; 2.9; 0.5 | 1.5 times the p99 of 48 processes: missed |
+
+### Against earlier releases, in 0.6
+
+The versions ran in turn on 2 GB, in an order that changed with each round. Each had its own `wharf-bench`, and its own file, loaded once.
+0.5.0 is commit e1f741ed and 0.2.4 is 005f3f0. The baseline is c097384, the first commit that ran the gateway. † marks a steal of 1% to 5%, and ‡ one of 5% to 17%. An empty cell was not measured.
+
+| options of `gateway` | figure | 0.6 | 0.5.0 | 0.2.4 | the baseline |
+|---|---|---|---|---|---|
+| `--rate 25000 --faults --seconds 20` | **p99** | **0.98; 1.13; 1.28** | 1.33; 1.25; 1.75† | 2.39; 2.79; 2.79 | 2.95; 3.77; 3.70 |
+| | the floor's p99 | 0.38; 0.38; 0.39 | 0.41; 0.37; 0.43 | 0.36; 0.37; 0.49 | |
+| | p50 | 0.36; 0.41; 0.44 | 0.43; 0.42; 0.52 | 0.61; 0.72; 0.75 | 0.70; 0.77; 0.80 |
+| | p99.9 | 3.0; 3.8; 3.5 | 3.8; 3.0; 4.0 | 9.8; 7.1; 12 | 9.2; 15; 12 |
+| | CPU a commit, µs | 149; 164; 172 | 170; 170; 192 | 190; 207; 211 | 123; 129; 132 |
+| | device bytes a commit | 3,151; 3,188; 3,046 | 3,789; 4,107; 3,579 | 2,305; 2,381; 2,310 | 3,288; 3,336; 3,385 |
+| | peak of the side files, MB | 151; 159; 151 | 663; 705; 679 | 252; 281; 281 | 107; 115; 128 |
+| | reopening | 94; 97; 131 | 184; 182; 484 | 84; 91; 104 | 89; 75; 128 |
+| the same for 8 s, on the cloud volume | p99 | 19.7; 17.3; 17.0 | 18.1; 18.1; 19.9 | 2,617; 2,416; 2,483 | |
+| `--seconds 6` | thousands of commits/s | 93; 85; 92 | 63‡; 99; 86 | 46†; 26‡; 57 | 42†; 25‡; 40‡ |
+| `--processes 200 --seconds 5` | thousands of commits/s | 140†; 147†; 137† | 121†; 108†; 116 | | |
+| `--processes 200 --rate 100000 --faults --seconds 8` | p99 | 21†; 10; 18 | 17; 9.3; 36‡ | | |
+
+Every fixed rate held, except that 0.2.4 made only about 17,000 commits/s on the cloud volume.
+Against 0.5.0, the main job's p99 was lower in each round, though the two ranges overlap, and 200 saturated processes made about a fifth more commits. The other three workloads show no clear change.
+Runs of 20 s favour 0.6, since 0.5.0 spends its first 15 s growing its log. The baseline still takes the least CPU at 25,000/s.
+
+### Beside the peers, in 0.6
+
+This is `wharf-bench gateway --gb 2 --seconds 6 --engine E`, saturated, in turn with the versions above. These are short bursts on small data.
+[The peers' settings](../docs/reference/benchmarks.md#series) are those of `rocksdb`, `bdb`, `lmdb` and `sqlite-mutex`. RocksDB and PostgreSQL were loaded afresh for each run, and the others once.
+
+| engine | commits/s | p99 | CPU a commit, µs | Wharf's median rate over theirs |
+|---|---|---|---|--:|
+| **Wharf** | **93,257; 85,290; 91,724** | 1.1; 1.3; 1.0 | 108; 130; 112 | |
+| PostgreSQL 15.18, a server | 20,216; 21,139; 18,091 | 36; 35; 41 | 489; 467; 509 | 4.5 |
+| RocksDB 7.8.3, with threads in one process | 17,238; 13,762; 16,544 | 38; 47; 39 | 214; 278; 223 | 5.5 |
+| Berkeley DB 5.3.28 | 6,359†; 5,297; 6,027† | 30; 37; 32 | 646; 814; 698 | 15 |
+| LMDB 0.9.24 | 1,504; 1,206†; 1,093‡ | 94; 178; 239 | 392; 599; 632 | 76 |
+| SQLite 3.40.1 | 985; 929†; 940 | 570; 747; 830 | 926; 1,003; 996 | 98 |
+
+PostgreSQL ran after the others in each round, under `pgbench` with 48 clients and a warm-up of 2 s. Each of the three write transactions was one call of a stored function, over a Unix socket.
+It had no report, only its final sums were checked, and its steal was not recorded. [On an earlier guest](#beside-the-peers-in-020), LMDB made 1,600 commits/s, and SQLite without the mutex 1,200.
+
+The next rows ran in turn too, for 2 s each, and their steal was not recorded. The reads are of the gateway's files, and SQLite has the settings of `sqlite`.
+
+| `wharf-bench` | figure | Wharf | the peer | aim |
+|---|---|---|---|---|
+| `single-writer` | commits/s | 5,153; 6,031; 5,506 | SQLite: 5,797; 5,702; 4,835 | above SQLite: missed, as they are level |
+| | the ideal rate | 7,330; 8,349; 7,580 | 6,226; 6,338; 7,891 | the ideal rate over 1.3: missed, at 1.4 |
+| | p99 | 0.66; 0.46; 0.59 | 0.30; 0.29; 0.40 | |
+| `reads --readers 1` | thousands of gets/s | 472; 391; 481 | LMDB: 818; 532; 647 | LMDB's rate: missed |
+| the same with `--uniform` | | 326; 265; 284 | 489; 362; 536 | missed |
+| `reads --readers 32` | millions of gets/s | 12.9; 5.9; 11.0 | 18.1; 12.7; 18.4 | missed |
+| the same with `--uniform` | | 10.6; 4.7; 8.7 | 14.9; 9.3; 15.2 | missed |
+
+A lone writer of 0.2.4 made 3,091, 2,761 and 2,624 commits/s. In their first 2 s, Wharf's readers have 0.46 to 0.74 of LMDB's rate. They get quicker once they are warm, as [one earlier run](cpu-budget.md#gets) shows.
+
+### The feed and large transactions, in 0.6
+
+These are [situations](../docs/reference/benchmarks.md#situations) of `wharf-bench gateway --gb 2 --pause 2`. The last two shared a run at `--rate 25000`.
+
+| situation | figure | before | during | after | aim |
+|---|---|---|---|---|---|
+| `feed@3`, saturated | thousands of commits/s | 86; 89; 87 | 74; 75; 78 | 92; 90; 98 | 15% off: missed, at 16% to 17% of the mean before and after |
+| `many-keys@3`, transactions of 10,000 keys | the bystanders' p99 | 1.8; 2.1; 2.2 | 2.3; 7.7; 3.2 | 1.0; 1.1; 1.1 | twice that without: missed |
+| | p99 of all writers, most of whom conflict with them | | 130; 132; 111 | | |
+| `many-bytes@3`, transactions of 100 MB | the bystanders' p99 | 1.0; 1.1; 1.1 | 4.3; 6.6; 6.0 | 1.0; 1.0; 1.0 | twice that without: missed |
+| | p99 of all writers | | 747; 747; 696 | | |
+
+The last two were then repeated four times in turn with 0.5.0, on a third and busier guest, each time just after a fresh load. Release 0.6 shows no loss, though the runs vary widely.
+
+| | 0.6 | 0.5.0 |
+|---|---|---|
+| the bystanders' p99 during `many-keys@3` | 2.3; 2.1; 4.7; 3.5 | 4.5; 5.5; 4.5; 1.5 |
+| in the pause after it | 0.9; 1.3; 1.6; 1.0 | 1.8; 3.8; 1.9; 1.2 |
+| during `many-bytes@3` | 1.9; 2.3; 4.0; 3.4 | 8.4; 12; 18; 3.1 |
+| steal, % | 0.4; 0.4; 5.7; 1.7 | 1.3; 7.5; 5.6; 0.8 |
+
+### Figures on other pages, in 0.6
+
+**These are of earlier commits,** and those marked § are from before the changes of 0.6. Many are from one short run, and each page gives its method.
+
+| subject | result | aim |
+|---|---|---|
+| [Warm gets](cpu-budget.md#gets) | One reader has LMDB's rate on 4 GB, and 32 have 0.85 of it. [On an aged file](prints.md#against-lmdb), short runs had 0.55 to 0.70§ | LMDB's rate: met only by one reader of a fresh file |
+| [Loads](written-once.md#figures) | 500 to 940 MB/s if sorted, which beats LMDB§. [Random values of 100 KB](shapes-of-work.md#figures) load at 0.73 of its rate | |
+| [Bystanders](turn-budget.md#bystanders) | Their p99 is unchanged by a compaction, and 2.4 times as long beside a backup§ | twice: missed for a backup |
+| [A quorum](standbys-and-history-targets.md#the-patrol-and-the-quorum-again), on one shared disk | p99 of 5.0 at 25,000/s, and 37,000 to 42,000 commits/s saturated | 2.5 and 50,000: missed |
+| | [A failover](quorum-latency.md#figures) takes 0.54 s§ | 0.7 s: met |
+| [The archive](archive.md#figures) | It lags by at most 1.1 s, or 1.2 [on a busy host](#timing-050-on-a-busy-host)§ | 2 s: met |
+| | [The writers' p99](standbys-and-history-targets.md#the-writers-beside-an-archiver) is 1.5 times as long for ten seconds, and then 1.1 to 1.2 times. It is more if the archive shares their disk | 1.2 times: missed at first |
+
+The journal lists each aim for [scale](scale-targets.md), with an hour's run of 1,000 processes, and for [standbys and history](standbys-and-history-targets.md).
+There are also figures for [XFS](tail-budgets.md#xfs), [a quorum on three machines](quorum-on-real-machines.md), [SQLite's programs](../docs/guide/sqlite.md#speed) and [Node](../docs/reference/node.md#speed).
+
+### What is slow, in 0.6
+
+- A host that is short of processors [can take p99 to seconds](#the-main-job-in-050). With [every core busy](tail-budgets.md#busy-cores) the main job's rate does not always hold, so leave some cores free.
+- A disk that other tenants share can have slow hours. One took format 1's p99 from 2 to 208 ms, and a probe with no engine to 125.
+- Commits are slower in a new log's first seconds, and a little slower during checkpoints.
+- On a busy host, 4,000 workers with faults [once fell seconds behind](scale-targets.md#thousands-of-workers) and did not catch up.
+- On an aged file of five times its memory, [the main job falls behind](scale-targets.md).
+- [A lone program that opens, commits once and closes](short-and-small.md#the-budget-of-a-lone-visit-in-09) takes 3.5 to 4.2 times as long as with SQLite.
+- The last close has to checkpoint all that the log holds, which can take over a second.
+- What a get reads is copied and checksummed, so most gets, and those of large values above all, are slower than in LMDB.
+- Values under about 1 MiB pass through the log, which is written twice, and so do all loads of a database that has standbys or an archive. In memory, overwriting such a value takes about 13 times as long as in LMDB. Of [14 everyday shapes of work](shapes-of-work.md), six take over twice LMDB's time.
+- A large transaction delays the writers that it conflicts with for as long as it takes.
+
+### Not measured, in 0.6
+
+These were not timed on commit f44051864. The pages above and [earlier figures](performance-history.md) cover many of them.
+
+- The main job once its log has its full length, and any sustained run that is saturated or on the cloud volume.
+- Earlier releases and the peers on 40 GB, and the peers at a fixed rate or with faults.
+- Commits to an aged file, data larger than memory, a snapshot held for an hour, and 4,000 processes with faults.
+- A real cloud volume, XFS, journalled ext4, 8 cores, busy cores, and a CPU limit.
+- Standbys, and the writers' p99 beside a load, a backup, a compaction or an archiver.
+- Warm gets, gets on 40 GB or on an aged file, and scans.
+- The highest rate that keeps p99 within 10 ms, bursts, slow transactions, and one very hot key.
+- The gateway through the C, Python and LMDB interfaces.
+
+## Release 0.9.0 before its last changes
+
+These were in `docs/performance.md` until the release was timed at full size.
+
+These figures are from `scripts/measure-limits --faults` on 32-core AMD EPYC guests that ran nothing else, built with `-O2 -DNDEBUG`. [The benchmarks' page](../docs/reference/benchmarks.md#ordinary-machines) defines its cases.
+They are **short bursts with no warm-up,** so a new log's slow first second weighs on each p99. A cell gives three runs in order, times are in milliseconds, and every answer was right.
+
+### Wharf's own calls, early in 0.9.0
+
+Commit 05434a85 and release 0.7.3 (8c80fc18) ran in turn on 1 GB. The first row ran for 12 s, the other fixed rates for 6 s, and saturation for 4 s.
+
+| case | figure | 0.9.0 | 0.7.3 | aim |
+|---|---|---|---|---|
+| 25,000/s on idle cores | **p99** | **1.36; 1.23; 1.88** | 1.31; 1.31; 1.10 | twice the floor of 0.4: missed |
+| | p99 of the median second | 1.02; 1.10; 1.19 | 1.16; 1.10; 0.97 | |
+| 25,000/s on two cores | p99 | 220; 72; 76 | 948; 440; 998 | 25: missed |
+| | thousands of commits/s | 24.5; 24.8; 24.8 | 21.6; 24.2; 21.7 | |
+| 25,000/s under a quota of four cores | p99 | 2.8; 1.9; 2.0 | 36; 28; 26 | 3: met |
+| 25,000/s with all 32 cores busy, as root | p99 | 45; 67; 51 | 570; 258; 323 | 25: missed |
+| | p99 of the median second | 15; 8.9; 7.2 | 541; 167; 285 | |
+| 25,000/s on the cloud volume | p99 | **25; 27; 34** | 21; 21; 20 | 12: missed, and worse than before |
+| 100,000/s from 200 processes | p99 | 33; 28; 33 | 31; 35; 19 | 3: missed |
+| | p99 of the median second | 6.7; 2.6; 3.3 | 5.0; 5.0; 2.8 | |
+| 48 processes, saturated | thousands of commits/s | 87; 88; 92 | 90; 92; 92 | 130: missed |
+| 200 processes, saturated | thousands of commits/s | 138; 138; 140 | 137; 143; 145 | 250: missed |
+| | CPU a commit, µs | 172; 173; 170 | 156; 155; 155 | |
+| two cores, saturated | thousands of commits/s | 26.8; 26.8; 27.9 | 19.3; 21.7; 23.4 | 35: missed |
+
+The journal says where the rest of the time goes [in a commit](short-turns.md), and [on scarce cores and the cloud volume](scarce-cores.md).
+
+### SQL on rows, early in 0.9.0
+
+Commit e20c173e, as a unity build, ran `--engine wharf-sql` on 0.5 GB: for 7 s at 25,000/s with faults, and for 3 s saturated.
+
+| `--tune` | p99 at 25,000/s | aim | thousands of commits/s | aim |
+|---|---|---|---|---|
+| `many` | 4.9; 2.2; 1.75 | 3: met in two runs | 80; 73; 77 | 80: met in one run |
+| `many` and `orm` | 7.1; 4.2; 2.6 | 3: met in one run | 41; 38; 42 | 55: missed |
+| none | 2.2; 2.4; 1.69 | 3: met | 74; 71; 77 | |
+
+### Other figures, early in 0.9.0
+
+These are from one to three runs of a few seconds, of commits shortly before those. Each link gives the method, and where the time goes.
+
+| subject | result | aim |
+|---|---|---|
+| [SQL beside PostgreSQL's functions](sql-budget.md) | 3.4 times their rate, and 1.8 times in ORM style, on a noisy host | 2.5: met; 2: missed |
+| The same from Python and Django | 35,500 and 6,200 commits/s | 40,000 and 8,000: missed |
+| [A shop in SQL, with hot rows](sql-turns.md) | 2.4 times SQLite's rate with `many`, and 1.2 times by default | 5 and 2: missed |
+| SQL from three hosts | 11,600 commits/s with a round trip of 1 ms, and 18,000 with one of 0.2 ms | 10,000: met; 25,000: missed |
+| [Writers on three hosts](any-host-speed.md), in memory with slowed syncs and no faults | p99 at 25,000/s is 12.6 with a round trip of 1 ms, and 4.8 with one of 0.2 ms | 6.5 and 2.5: missed |
+| | Saturated, they make 45,000 and 55,000 to 64,000 commits/s | 60,000 and 80,000: missed |
+| | Commits resume 0.53 s after the primary dies | 0.7 s: met |
+| [Twice the load that four cores can take](crowds-that-wait.md), for 3 s | 2,000 processes keep 92% of their saturated rate, and pause for 0.2 s at most | 80% and 1 s: met |
+| [An aged file](aged-files.md) of 224 MB | 1.65 times its live bytes | 1.6: missed |
+
+## SQL before and after its budget was worked down, in 0.9
+
+Commit 3f134067 ran in turn with the runs of e20c173e that are [above](#sql-on-rows-early-in-090), in the same way.
+
+| `--tune` | p99 at 25,000/s with faults, ms | thousands of commits/s, saturated |
+|---|---|---|
+| `many` | 5.9; 2.9; 2.5 | 62; 55; 73 |
+| `many` and `orm` | 239; 22; 7.0 | 31; 30; 30 |
+| none | 3.5; 2.8; 2.2 | 58; 65; 72 |

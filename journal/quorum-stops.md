@@ -18,6 +18,30 @@ Six more stops were known, and none lost a commit. So no cure was worth a commit
 The last was built (`cluster/net/link_keeper.h`). A host that is installing could not have answered for its log anyway. The trap was a host that hangs for good: its pings must neither pass for a primary's heartbeats,
 nor count it among those that a winner reaches. So a link has two times, its last round trip and its state machine's last answer.
 
+### The installation moves out after all
+
+Keeping the links left one stop: an election that needed the installing host's report waited for it, though the other two were sound. Nor could that host take a new link or poll etcd, so it lost its session if both peers went.
+The objection had been a state with half an engine. That shrinks to one rule if the protocol is shown the old log until the end (`cluster/host/installation.h`).
+
+| the installing host reports | verdict |
+|---|---|
+| nothing, as a witness | It would be unsure, and would have to end its session |
+| the copy's point | An installation can fail and leave the old log, which would then have won with a claim that is too high |
+| **its old log, and leads no term in which it installed** | Chosen. That is true of all that it has acknowledged. The model holds with an installation at any moment, in 4, 7 and 24 million states |
+
+The model's first form let a node install a copy from an epoch that it had not promised, and rightly failed. A test then found a stop that a slow copy had too: the primary dropped a dead voter in favour of the one that awaited its copy, and the new term could not use the first when it returned. A change of voters now needs a majority that can sync.
+
+The time that `wharf cluster status` takes shows what holds the loop. These are single runs on a busy machine.
+
+| the slowest status | |
+|---|--:|
+| during a copy of 600 MB in tmpfs, before | no answer in 2 s |
+| the same now, in tmpfs and on a disk | 0.64 s, when the idle primary's took as long; 0.04 s |
+| during the undo of 16.5 MB, the longest tail | 0.06 s |
+
+By reading, the loop still waits for a standby's room in its log, for the sync of a copy's parts once a second, and for the syncs of notes. That host could not help meanwhile, or they last one sync.
+It also waits for etcd before a relay has enrolled and after its removal, when it has no link, and for the first look-up of etcd's name.
+
 ## The other stops
 
 | stop | cure | what else was weighed |
@@ -59,5 +83,18 @@ A machine that is put back to before its quorum is byte for byte a lone one, so 
 | The model, with the last primary's report | All 44 searches gave the expected result, the largest with 39 million states. An unsure last primary loses a commit within 40,000 |
 | The model, with resumed sessions | It holds in 17, 20 and 9 million states. Letting the primary list a session at any moment had passed 40 million with no restore at all, so it now lists only one that has lost its links |
 | The protocol's simulator | 20,000 seeds pass, with busy relays and resumed sessions. Its first 200 seeds resumed no session until a focus was added for that. The three new mistakes are caught at seeds 42, 102 and 610 |
+
+The real programs were also put through each stop, with three hosts on loopback.
+
+| | a commit succeeded after |
+|---|--:|
+| The primary's relay is paused for 1.5, 3 and 5 s. There was no election | 0.02 s at most |
+| A standby dies, and the other restarts | 0.34 s |
+| Both standbys come back empty | 0.69 s |
+| The primary of two voters dies, and the third host returns empty, for 50 MB | 1.06 s |
+| etcd is down, a standby is paused for 3 s, and the other then dies | 0.01 s, but at first never in 4 runs of 6 |
+
+In those four, etcd had failed within 250 ms of an election, before the standby had polled and seen its term open. It now polls at each tick until then, and 8 runs of 8 passed. A shorter window remains.
+Beside a standby on a link of 2 MB/s, 1.8 GB of overwrites of 225 MB of rows took the primary's log to 760 MiB, in its two copies. Two hosts that await copies were tried only in the simulator.
 
 `spare_of_only_voter` is not caught in 20,000 seeds, and was not in 0.7.3 either. Neither the model nor the simulator has two live machines under one name, so that part of the argument for resumed sessions is only reasoned.

@@ -42,3 +42,40 @@ Such a statement must not search a text column by that equality. It is found by 
 | Setting `omit`, and comparing ourselves | The other side's affinity is not told, and decides whether `'07'` equals 7 |
 
 So the look at the text stayed. It had a hole: SQLite also takes a vertical tab and a byte-order mark for space, and with one of those the row was missed. It also slowed every statement of a script for the sake of one.
+
+## A put by a program with no whole definition
+
+Such a program was taken to know every column that the table had when it started. So one that was restarted after a newer program had added a column reset it.
+
+| option | verdict |
+|---|---|
+| Keep every column that it leaves out | A program that clears a column by leaving it out would silently stop clearing it |
+| Store which columns the table began with, and keep the others | Existing tables lack that fact, and a newer program may have made the table |
+| Refuse the put if it would change a column that it leaves out | Taken. It never guesses. A column that is added after the program started is still kept, since it cannot know that one |
+
+Such a put now reads the old record if it leaves a column out, and so can conflict.
+
+## Dropping and renaming, standbys and the feed
+
+A trial service could not drop or rename a column, could not start a release with a new column on a standby, and could not read its own records in the feed.
+
+**Clauses, and not calls.** Every program gives its definition at each start. A clause there needs no call in four languages, and no separate step of migration.
+
+**Places are never reused.** Rewriting the rows would take a long time, and the names of indexes hold places. So a dropped column stays as a hole, which only the public `Record` and `Schema` leave out.
+
+**Names are never reused.** Otherwise an older program that restarted would add its old column again, empty, and read nulls where it had stored values. A former name leads to the same column, so a rename
+needs no order of deployment. A dropped name is refused. The schema has version 2 only once it has a former name, so other tables still suit older releases.
+
+**On a standby** the handle keeps its definition, and applies it to each stored schema that it meets, since the primary may give the next place to another column. The first write stores it.
+An index is not deferred in this way. In an upgrade that starts with the standbys, no program ever starts on a primary, so nobody would build it, and a unique one would silently allow duplicates.
+
+**The feed** has no definitions in it, so `decode` uses the present one. That is right for every row since the table was made, because places never change.
+Its first form misread the rows of an earlier table of the same name, where their types happened to fit, and was withdrawn.
+
+| way to tell an earlier table's rows | verdict |
+|---|---|
+| The schema stores the commit that made it | A transaction does not know its own number, a load brings another database's, and existing tables have none |
+| Each event carries its table's id | It changes the feed's format for all, and what 0.8 stored has none |
+| Read ahead in the feed for a `create_table`, or a time when the table was left out | Taken. Nothing new is stored. A consumer reads its backlog twice, once for each definition that it meets |
+
+A rename and a drop together took 0.5 ms, with 1,000 records and with 200,000.

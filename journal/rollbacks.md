@@ -46,15 +46,57 @@ One thread's processor time on a database in memory, as the best of 40 rounds, i
 
 ## Random bits
 
-[What remains](limits.md#a-machine-that-is-rolled-back-and-commits-before-any-sign) are the commits before the first sign. None of these cures was built. The numbers are computed, for 25,000 commits a second.
+The signs leave the commits before the first of them, and all commits if none comes. Only an input from outside can tell the restored machine from its first run, and the processor's random numbers are one.
+So commits draw a *nonce*, which names carry and the database keeps. [What remains](limits.md#a-machine-that-is-rolled-back-and-commits-before-any-sign) is in the limits.
 
-| design | it mends | it spoils | it needs |
+### Where the nonce is kept
+
+| design | verdict |
+|---|---|
+| In each record's header, and spilled into a page every 256 commits | It costs almost nothing, and is exact. But the commits since the last spill would have to be carried by hand through roots, backups, copies, shipped commits and the archive's names, or a commit's point would differ between hosts. Not built |
+| In a page for each writer | No page is hot, but a snapshot must search them all for its last commit, and every commit gains an entry |
+| In one tree, with every commit | Exact, and pages reach backups, standbys and archives by themselves. But its last leaf is hot for every writer |
+| In one page, to which every commit appends without reading it | Chosen. It is as exact, and is an ordinary entry in the log. [It costs 72 bytes](short-turns.md#nonces), and nobody has to keep up with the page |
+| In one tree, unless a nonce was drawn in the last 250 µs | Chosen at first, and taken back. A lone writer pays with each commit, beside a sync that costs far more. Under load about one commit in ten does |
+| A new epoch each minute, with no sign | It mends all but a minute, and the list then holds only 45 days. Older tickets become unknown |
+
+Sharing rested on the uptime moving by 500 µs while a machine is stopped, saved, restored and has faulted its memory back in. A hypervisor can hide that gap, and the next commits then confirmed the undone ones' names.
+No real machine was restored. The test stops a program and puts back its files and shared memory, also with clocks that stand still.
+
+### Cost
+
+These figures are of the two designs with a row for each nonce. The gateway at 25,000 commits a second on 50 MB in memory, in three runs of each in turn, on a machine that was overloaded by other work. The bytes are the log's, of one copy.
+
+| | no nonces | one in 250 µs | one for each commit |
+|---|--:|--:|--:|
+| deferred commits: bytes for each | 485; 492; 498 | 499; 501; 503 | 683; 686; 690 |
+| deferred commits: processor time for each, µs | 39.5; 42.3; 46.7 | 45.9; 47.3; 49.6 | 52.8; 59.2; 59.3 |
+| durable commits: processor time for each, µs | 73.8; 82.1; 86.2 | 72.6; 72.9; 85.8 | 74.0; 80.1; 100.7 |
+
+A deferred commit costs more because its ticket needs the nonce that it shares, so it reads the tree's last leaf, which has usually changed. A durable commit does not.
+The rate at saturation was lost in the noise.
+
+### How many bits a name can carry
+
+A point has 128 bits, so it takes the whole nonce, over the low 24 bits of its tag. A ticket has 61, and programs store it as one integer, so it could not grow.
+Once a commit's nonce is forgotten, all 2^*b* values of its ticket's part must pass, or a good ticket would be refused. So with *N* such commits a foreign ticket passes with a chance of *N* 2^*b* / 2^61. These figures are computed.
+
+| design | an undone ticket passes | a foreign one passes after a day, and a year, at 25,000 commits a second | good tickets that are refused |
 |---|---|---|---|
-| 32 bits for each commit, in a ring of 256 MiB, and older tickets unknown | every undone ticket | every ticket older than 45 minutes, and all that are stored today | tickets and points of 16 bytes, new calls in each binding, a root flag |
-| The same, and older tickets judged as today | undone tickets that are asked about within 45 minutes of commits | nothing | the same. Programs that keep today's token gain nothing |
-| *b* bits inside today's token, which are ignored past the ring | all but 2^-*b* of those | A token of a lost or foreign history passes 2^*b* times as often. After a year that is 3 in 10 million today, 1 in 11,000 with 8 bits, and 1 in 45 with 16 | a ring, a root flag, and the same for points |
-| A new epoch each minute, with no sign | all but the minute after the snapshot: 98% of an hour | The list holds 45 days. Older tickets, points and backups of a long session become unknown, as does the history of a standby that was away so long | nothing new |
+| No bits | always | 1 in 10^9; 1 in 3 million | none |
+| 32 bits, and older tickets unknown | never | never | all that are older than the ring |
+| 16 bits | 1 in 65,535 | 1 in 16,000; 1 in 45 | none |
+| 8 bits | 1 in 255 | 1 in 4 million; 1 in 11,000 | none |
+| 16 bits at first, and one fewer with each doubling past 2^28 commits, down to 4. Chosen | 1 in 65,535 at first, 1 in 4,095 after a day, 1 in 15 after a year | 1 in 60,000; 1 in 20,000 | none |
 
-So the numbers do not show that bits spoil more than they mend: the second design spoils no answer, and is the one to build. It was left out because it changes the stored format, every binding, the feed's and the backups' points and
-every commit's record, which could not be done and tested for this release. The bits must come from the processor, since the kernel's can repeat, and must be in the pages, so that the other hosts have them.
-With one bit for each commit, and a ticket that carries the last 32 commits' bits, the same ring would hold a day. An undone ticket *k* commits after the snapshot would then pass with a chance of 2^-*k*, which is one wrong ticket for each rollback on average.
+I first hoped to show that bits spoil more answers than they mend, and so to leave them out. That is false for any database whose commits all fit in the ring, where they spoil nothing.
+A backup's token has 54 bits and takes up to 10 in the same way. Its base is found by position, so each row has one. On a cluster's host the rows have the primary's positions, so there the session lists its last 255 tokens in shared memory, which is rolled back with the machine.
+
+### Older releases
+
+Release 0.8 does not know the tree, and would take its pages for leaks. A root flag and the backups' page format keep it out. A crash before the first root with the flag, or an archive's log, could still give it those pages.
+So the root record has a copy of the epoch's tag, which only newer releases update. If the two differ, the tree counts as leaked. A cluster draws its first nonce only when the primary's relay has a link to every host, and all are newer.
+
+The archive stores each commit's nonce, and a base's, in bits that were zero, so that it spells points as everything else does. The names of its objects keep the bare tag, which releases compare. A nonce cannot be read from a commit's deltas, so the archiver asks the database, and stores none that this has forgotten.
+
+The signs stay. They cost little, and they protect names whose nonces have been forgotten.

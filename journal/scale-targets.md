@@ -83,7 +83,7 @@ By arithmetic 4,000 of either kind need all the cores, and so starve the one tha
 | before, a second series | 13.9; 22.6; 27.7 | 5.5; 3.6; 3.4 |
 | for zeros too | 15.6; 23.5; 36.4 | 3.4; 3.0; 2.7 |
 
-Those gains are near the noise. On commit f44051864, 4,000 workers then [held 25,000/s in three runs of 10 s](../docs/performance.md#saturated-and-crowded), with a p99 of 108, 7.9 and 16 ms.
+Those gains are near the noise. On commit f44051864, 4,000 workers then [held 25,000/s in three runs of 10 s](performance-history.md#saturated-and-crowded-in-06), with a p99 of 108, 7.9 and 16 ms.
 Those had no faults and a quieter host than the run that collapsed, so **they do not show that the naps are the cure.**
 
 ## The side files' growth, explained

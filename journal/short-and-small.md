@@ -57,6 +57,30 @@ In turn with 0.5.0 on an idle guest whose host was busy, visits alone rose from 
 
 The spare's margins now follow a small database's size too, so one row takes 0.92 MB when closed, and not 1.26.
 
+## The budget of a lone visit in 0.9
+
+The target is 2.5 times SQLite's time, and it is missed. In turn with SQLite on idle cores, the medians of 200 to 300 visits were 6.9 and 6.3 ms before, which was 3.5 and 3.9 times SQLite's, and 6.0 and 7.8 ms after, which was 3.5 times in both.
+A slower host gave 4.2 times. A visit that only reads makes no sync.
+
+Three changes, not timed apart, took a tenth off the close: a first commit that creates a page no longer allocates the log's reserve, a checkpoint blanks no 256 KiB to compare one page, and the sign-off does not nap.
+**No sync was removed.** There are eleven here, and ten where ext4 has a journal.
+
+| of about 6.5 ms, from a trace of the system calls | ms |
+|---|--:|
+| the syncs | 1.6 |
+| truncating the spent log, which with no journal waits for the disk's discards | 0.5 |
+| waiting for the two threads to start, park and end | 0.8 |
+| 830 calls of `statx` and `fcntl`, most of which check that a descriptor is still ours | 0.5 |
+| 900 other calls | 1.3 |
+| the rest, which is the program's own code and 270 page faults | 1.8 |
+
+| a sync that might go | why it stays |
+|---|---|
+| The first zeros', merged with the header's | If their write-back failed, the flush would take the error and write only the header again. Records would then lie over bytes that were never stored |
+| The emptied log's, where there is a journal | It was built, and `Growth.FindsTheBlocksOfADeletedLogDurablyFree` asks for it on every file system. A sandbox can hide that there is no journal |
+
+With both gone, and with no thread, a visit would still take about 5 ms. The target needs the second way to commit that is described above.
+
 ## A thousand databases
 
 They take 1.2 MB of disk, 0.25 MB of memory and seven descriptors each, and two threads and 0.06 cores in all.

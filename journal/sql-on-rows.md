@@ -5,7 +5,7 @@ Wharf's own calls. It weighed four designs. Shared flushes in the VFS made 6,350
 durable. Optimistic pages and virtual tables were not built, since a VFS sees no statements to run again, and virtual tables have
 no triggers or migrations. Answering SQLite's b-tree calls from rows made 55,600 to 95,800/s in a prototype. That prototype
 reached into the engine's private members, refused 1.6% of an independent application's transactions, and reused
-AUTOINCREMENT ids. This entry is about rebuilding it with correctness first. Nothing has been tuned.
+AUTOINCREMENT ids. This entry is about rebuilding it with correctness first.
 
 ## Decisions
 
@@ -34,9 +34,14 @@ memory, on 32 cores at a load average of 140, so only the refusals mean much. Wi
 | all `IMMEDIATE` | 1,493 | none |
 | all plain | 3,602 | 10.0% |
 
-Of 523 of SQLite's TCL files that were tried, 437 passed whole. CI runs 419, with a reason for each failing check. The first failures of most others
-are about locks, the file's bytes, collations or counts of steps, but they have not all been read. Thirteen did not finish in 12 s.
-`types.test` crashed. It calls the b-tree directly with a connection that has no databases, which the shim does not expect.
+Of SQLite's 1,148 TCL files, CI runs 748. Of those, 73 have failing checks, each under a reason, and every other file is listed with the
+reason why it is left out. Those reasons were model-labelled from each file's first failures, and from the names of whole families such as
+`wal*`. The new files found two bugs: a backup of temporary tables was called corrupt, and a lone writer's large commit was refused after a
+second, since the limit that is meant for another's turn counted its own work. About 70 files that fail allocations ran for up to
+15 s each, and none crashed. On SQLite 3.53.7, 440 files failed only for the same reasons as on 3.40.1.
+
+Django 3.2 ran 14,679 tests on files, and the same 88 failed as on SQLite. SQLAlchemy 1.4 passed 14,934, and the one that failed also
+fails on SQLite.
 
 ## Wrong guesses
 
@@ -49,32 +54,19 @@ are about locks, the file's bytes, collations or counts of steps, but they have 
   replay needs the same schema.
 - That a rollback ends the view. A virtual table's open blob counts as a query, so the view outlived `INSERT OR ROLLBACK`, and
   the next statement read an old snapshot. Random seed 639 found it.
+- That `types.test` crashed since its connection has no databases. That was so too, but first its file was compiled against SQLite's
+  unedited header, so the field that we add lay past the end of its structure.
 - That SQLite copes with others' schema changes. They failed FTS5's constructor in 15 of 100 crowds. The shim now
   prepares again, and none of 100 failed. Changing the schema from an authorizer did not reproduce it, so only the crowd tests this.
 
-Of about 260 further random seeds, three more differ (131, 251 and 517). In the first, the same rows come in another order under
-another plan. The others are refused at commit after an `ANALYZE` in the transaction. The likely cause of all three is that a
-replay reads the schema and its statistics again, but that has not been shown. The rule for FTS5's cache has a test, but
+Three further random seeds differed, and [the entry on writers](sql-writers.md) has their cause. The rule for FTS5's cache has a test, but
 removing the rule does not fail it, probably since FTS5's other reads conflict first.
 
-## What is still needed, in the order to build it
+## What is still needed
 
-1. In the engine, with the simulator: `Transaction::advance`, and becoming exclusive midway. `View::take_turn` now succeeds only
-   if nothing has been written or committed since the transaction began. So a schema change late in a transaction is validated
-   rather than exclusive, a write under an open query is refused in a crowd, and such a query can fail after its commit.
-2. Row and range claims, with a fair line, and one claim for the end of each table, so that a later inserter waits for a running
-   earlier one. Until then a transaction that has seen a contended row, or its rowid, is refused at commit. Then let kinds of
-   transaction that have deadlocked take turns.
-3. Shared flushes: `Sees::ordered` for turns, and `await_durable` in `statements.c` before anything is shown.
-4. For `many`: shared counters for rowids, reads that are not noted, and a merge by maximum for `sqlite_sequence`.
-5. The rest of SQLite's TCL files, with a reason for each failing check; a build with `SQLITE_DEBUG`; failing allocations.
-6. The backup API and `sqlite3_serialize`, by copying rows. `wharf import --rows` and `wharf export`. Refuse a program's collation
-   at `CREATE TABLE`, and not at the first insert. Refuse `dbstat` on an attached file, where it now gives no rows.
-7. Releases of SQLite after 3.40: `pResultRow`, `sqlite3BtreeIsEmpty`, the integrity check's arguments, and the new configure.
-8. Speed: trees kept between transactions, no copies or allocations in cursors, a commit with a limit in place of
-   `commit_deferred`, no savepoint at each start, a quick `count(*)`, and buffered blob writes.
-9. Spilling large transactions in the engine, for migrations.
-10. Histories checked against a serial run through power cuts and failovers; backup, restore, the archive and standbys on such a file.
-11. Django's and SQLAlchemy's suites; recipes for Python, Rails and better-sqlite3, with a static library; `scripts/demo --sql`.
-12. The VFS's own items: its fault about causes, a setting that fails opens which are not on Wharf, and its writes to SQLite's pager.
-13. The independent check, and only then installing it and writing the guide.
+[Writers](sql-writers.md), [cursors](sql-cursors.md), [copies](sql-copies.md) and [large transactions](spilling-transactions.md) have entries of their own.
+
+1. A build with `SQLITE_DEBUG`, and SQLite's tests that fail allocations, run to their ends.
+2. Reading part of a large value. A query that needs one small column still reads the whole row.
+3. Histories checked against a serial run through power cuts and failovers.
+4. The VFS's own items: its fault about causes, and its writes to SQLite's pager.

@@ -49,7 +49,7 @@ So the VFS closes its handle and opens another, which needs no new step in the p
 
 A VFS's answer to a pragma is one text column, so it cannot give SQLite's row of three with "busy". A program that tests `row.busy` or `row[0] == 1` would take the text "1" for success. So the modes that promise a whole file fail, and only the passive one answers "1".
 
-The VFS hears a pragma as it is prepared, so one that was prepared early is made to expire as a transaction ends. Three checkpoints stay unheard, and are listed as open: `sqlite3_wal_checkpoint` without the preload, a pragma that names no file where the main database is not on Wharf,
+The VFS hears a pragma as it is prepared, so one that was prepared early is made to expire as a transaction ends. Three checkpoints stay unheard [outside SQLite's WAL mode](sqlite-wal-mode.md).
 and the first run of a statement whose connection has been idle since it was prepared. SQLite calls no VFS for any of them. The copy is refused when it is opened.
 
 ## What was not changed

@@ -28,6 +28,10 @@ with another message. The test now asks for three refusals, and for the message 
 
 Killing a test while its loop disk is failing leaves that disk failing, and Linux 7.3 then never finishes unmounting it, nor any `sync`. Setting the loop device's size limit back to 0 ends that.
 
+**For 0.9.0** the suites were repeated in random order on a machine with two to seven times more work than cores, for about 46,000 runs. That found six, beside the one that had failed CI.
+Three were the product's: [a planned switch](bugs/switch-never-took-effect.md), [logins to etcd](bugs/repeated-logins-keep-etcd-slow.md) and [a full disk](bugs/one-segment-takes-the-room-of-a-full-disk.md). So was [the first](bugs/a-deferred-commit-waits-for-the-quorum.md).
+The others were [the tests' own](changed-tests-of-0.9.0.md): a search for bytes that zstd had recoded, a batch that was cut short, and a folder whose random name an earlier quorum's notes still refused.
+
 **`Store.FreedBlocksAreUsedAgain`** failed in 6 of 480 runs under load. It bounds the file at 1,162 blocks. Timing decides where pieces end, so the highest block that they took varied: 883 on average, with a deviation of 17.
 The reserve added 103. And the file was allocated up to 128 blocks ahead of need, a quarter of what it had grown by in the session, even once it had all but stopped growing. That step is now at most `checkpoint_bytes`,
 or a 64th of the file. The test is unchanged, and passed 1,008 of 1,008. With default sizes a step was already less than that. With a small log, a load syncs its allocations more often.

@@ -87,6 +87,14 @@ wharf_status wharf_records_get(wharf_records* records, wharf_txn* txn, const wha
   return giving(record, [&] { return records->get(*txn->reader, key_of(key, key_count)); });
 }
 
+wharf_status wharf_records_decode(wharf_records* records, wharf_db* db, wharf_point commit, wharf_bytes key,
+                                  const wharf_bytes* row, wharf_record** record) {
+  return giving(record, [&] {
+    return records->decode(*db, {commit.epoch, commit.number}, from_c(key),
+                           row == nullptr ? std::nullopt : std::optional(from_c(*row)));
+  });
+}
+
 wharf_status wharf_records_insert(wharf_records* records, wharf_txn* txn, const wharf_field* fields,
                                   size_t field_count, wharf_record** record) {
   return giving(record, [&] { return records->insert(writer_of(txn), fields_of(fields, field_count)); });

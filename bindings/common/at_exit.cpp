@@ -107,19 +107,21 @@ CountedAsOpen::~CountedAsOpen() {
   --open_databases;
 }
 
-InCall::InCall() noexcept {
+// In a shared library each mention of a thread's variable is a call, so they are looked up once.
+InCall::InCall() noexcept : depth_(call_depth) {
   pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &cancel_state_);
-  if (call_depth++ != 0) return;
-  ++callers[own_shard()];
+  if (depth_++ != 0) return;
+  callers_ = &callers[own_shard()];
+  ++*callers_;
   if (!is_exiting) return;
-  --callers[own_shard()];
+  --*callers_;
   for (;;) pause();
 }
 
 InCall::~InCall() {
-  if (call_depth == 1) --callers[own_shard()];
-  while (call_depth == 1 && is_exiting) pause();
-  --call_depth;
+  if (depth_ == 1) --*callers_;
+  while (depth_ == 1 && is_exiting) pause();
+  --depth_;
   pthread_setcancelstate(cancel_state_, nullptr);
 }
 

@@ -7,6 +7,7 @@
 // called from inside one, as by a signal handler, the files stay as after a kill.
 #pragma once
 
+#include <atomic>
 #include <chrono>
 
 namespace wharf {
@@ -41,6 +42,8 @@ class InCall {
   ~InCall();
 
  private:
+  uint32_t& depth_;
+  std::atomic<size_t>* callers_ = nullptr;  // of the outermost
   int cancel_state_ = 0;
 };
 

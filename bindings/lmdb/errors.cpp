@@ -58,6 +58,7 @@ int noted(int code, const char* detail) {
 int code_of(Errc code) {
   switch (code) {
     case Errc::busy:
+    case Errc::conflict:  // with a failover
       return EBUSY;
     case Errc::no_space:
       return ENOSPC;

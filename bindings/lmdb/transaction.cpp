@@ -3,6 +3,7 @@
 
 #include <array>
 
+#include "api/for_bindings.h"
 #include "lmdb/abandoned.h"
 #include "lmdb/cluster_wait.h"
 #include "lmdb/handles.h"
@@ -159,9 +160,12 @@ void commit_outermost(MDB_txn& txn) {
   Transaction& transaction = txn.writing();
   txn.wrote |= txn.family.lent.store(transaction);
   if (!txn.wrote) return txn.await_durable();  // as an abort does
+  const bool has_count = commit_count_note.read(transaction).has_value();
   write_notes(txn, transaction);
   move_if_temporary(txn.env);
   if (txn.family.database != &txn.env.opened()) return commit_after_move(txn.env, transaction);
+  // Once the count is begun, every program's commit raises it.
+  if (has_count) guard_by_row(transaction, transaction.create_table(notes_table_name), commit_count_note.key);
   const Position position = transaction.commit();
   if (txn.family.ledger->is_exact) txn.env.counts_exact_at = position;
   txn.env.files->show_commit();

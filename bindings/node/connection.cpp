@@ -18,7 +18,8 @@ napi_value Connection::wrap(const Js& js, std::shared_ptr<Handle> handle, napi_v
   const auto on_exit = [self] {
     self->handle_->is_abandoned = true;
     const std::shared_ptr<Handle> last = self->detach();
-    last->is_abandoned = false;  // so that its close may wait
+    // Its close may wait for the disk. Nobody is left to hear what a quorum says.
+    last->is_abandoned = awaits_quorum(*last->db);
   };
   self->loop_ = new Loop(js, descriptor, receiver, {[self] { self->take_events(); }, on_exit});
   const auto forget = [](napi_env /*env*/, void* data, void* /*hint*/) { delete static_cast<Shared*>(data); };

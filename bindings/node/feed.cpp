@@ -11,11 +11,6 @@ constexpr std::array kinds{"put", "erase", "add", "eraseRange", "createTable", "
 constexpr std::array details{"none", "keys", "values", "oldValues"};
 static_assert(kinds.size() == WHARF_CHANGE_SET_DETAIL + 1 && details.size() == WHARF_FEED_OLD_VALUES + 1);
 
-wharf_point point_of(const Call& call, size_t first) {
-  return {call.unsigned_bigint(call[first], "a point's epoch"),
-          call.unsigned_bigint(call[first + 1], "a point's number")};
-}
-
 wharf_feed* feed_of(const Call& call) {
   return Connection::of(call).feeds.at(call.count(call[1])).get();
 }
@@ -24,7 +19,7 @@ wharf_feed* feed_of(const Call& call) {
 napi_value open(const Call& call) {
   Connection& connection = Connection::of(call);
   return Connection::in_own_thread(
-      call, [&connection, handle = connection.handle(), after = point_of(call, 2)]() -> Finish {
+      call, [&connection, handle = connection.handle(), after = call.point_at(2)]() -> Finish {
         wharf_feed* opened = nullptr;
         check(wharf_feed_open(handle->db.get(), after, &opened));
         const std::shared_ptr<wharf_feed> feed(opened,
@@ -35,7 +30,7 @@ napi_value open(const Call& call) {
 
 // (connection, call, epoch, number)
 napi_value expect(const Call& call) {
-  const wharf_point after = point_of(call, 2);
+  const wharf_point after = call.point_at(2);
   return call.number(Connection::of(call).begin_wait(call.count(call[1]), [&](auto* notifier, auto* wait) {
     return wharf_expect_feed(notifier, after, wait);
   }));

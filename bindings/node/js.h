@@ -115,6 +115,10 @@ struct Js {
 // A call of a native function. Missing arguments are undefined.
 struct Call : Js {
   napi_value operator[](size_t place) const { return arguments.at(place); }
+  wharf_point point_at(size_t place) const {
+    return {unsigned_bigint((*this)[place], "a point's epoch"),
+            unsigned_bigint((*this)[place + 1], "a point's number")};
+  }
   std::array<napi_value, 9> arguments{};
 };
 

@@ -149,6 +149,19 @@ napi_value get(const Call& call) {
   });
 }
 
+// (connection, key, records, value, epoch, number)
+napi_value decode(const Call& call) {
+  const wharf_point commit = call.point_at(4);
+  const Bytes key = call.bytes(call[1], "a key");
+  std::optional<Bytes> row;
+  if (!call.is_undefined(call[3])) row.emplace(call.bytes(call[3], "a value"));
+  const wharf_bytes row_bytes = row ? wharf_bytes(*row) : wharf_bytes{};
+  return record_from(call, [&](wharf_record** record) {
+    return wharf_records_decode(records_of(call), Connection::of(call).db(), commit, key,
+                                row ? &row_bytes : nullptr, record);
+  });
+}
+
 template <auto store>
 napi_value write(const Call& call) {
   Values values(call);
@@ -215,6 +228,7 @@ void export_records(const Js& js, napi_value exports) {
                     {"closeRecords", close},
                     {"sweepRecords", sweep},
                     {"getRecord", get},
+                    {"decodeRecord", decode},
                     {"insertRecord", write<wharf_records_insert>},
                     {"putRecord", write<wharf_records_put>},
                     {"updateRecord", update},

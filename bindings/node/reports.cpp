@@ -40,6 +40,11 @@ napi_value diagnose(const Call& call) {
   return in_background(call, report(call, wharf_diagnose));
 }
 
+// A quorum's primary asks its voters first.
+napi_value role(const Call& call) {
+  return Connection::in_own_thread(call, report(call, wharf_role));
+}
+
 // (connection, call, exact). Its snapshot may wait for the cluster.
 napi_value table_sizes(const Call& call) {
   const auto ask = [exact = call.truth(call[2])](wharf_db* db, wharf_field_visitor visit, void* fields) {
@@ -51,7 +56,8 @@ napi_value table_sizes(const Call& call) {
 }  // namespace
 
 void export_reports(const Js& js, napi_value exports) {
-  export_functions(js, exports, {{"stats", stats}, {"diagnose", diagnose}, {"tableSizes", table_sizes}});
+  export_functions(js, exports,
+                   {{"stats", stats}, {"diagnose", diagnose}, {"role", role}, {"tableSizes", table_sizes}});
 }
 
 }  // namespace wharf::node

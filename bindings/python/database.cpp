@@ -136,7 +136,7 @@ auto run_update(DatabaseObject& self, PyObject* body, const auto& update) {
       result = run_body(body, transaction);
       body_raised = false;
     };
-    with_gil(run, body_raised);  // a body that raised runs again only if its snapshot had expired
+    with_gil(run, body_raised);  // a body that raised runs again if its snapshot had expired, or was stale
   };
   try {
     const auto outcome = waiting(self, [&](Database& database) { return update(database, attempt); });

@@ -73,7 +73,8 @@ void with_gil(const auto& call, bool forgets_raised = false) {
   released.take_gil();
   try {
     const ExitGuard guard;
-    if (forgets_raised) PyErr_Clear();
+    // KeyboardInterrupt and SystemExit say nothing of the data, so another run would not mend them.
+    if (forgets_raised && PyErr_ExceptionMatches(PyExc_Exception) != 0) PyErr_Clear();
     check_raised();
     call();
   } catch (...) {

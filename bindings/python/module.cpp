@@ -3,9 +3,23 @@
 
 using namespace wharf::python;
 
+namespace {
+
+// The GIL is the only lock on a handle, a transaction and its cursors. A free-threaded Python turns it on to import this
+// module, unless it was told never to.
+void require_gil() {
+  PyObject* is_enabled = PySys_GetObject("_is_gil_enabled");  // since Python 3.13
+  if (is_enabled == nullptr || own(PyObject_CallNoArgs(is_enabled)).get() == Py_True) return;
+  PyErr_SetString(PyExc_ImportError, "wharf needs the GIL; run Python without PYTHON_GIL=0 or -X gil=0");
+  throw Raised{};
+}
+
+}  // namespace
+
 PyMODINIT_FUNC PyInit__wharf() {  // NOLINT(bugprone-reserved-identifier): CPython chooses the name
   static PyModuleDef definition{PyModuleDef_HEAD_INIT, "wharf._wharf", nullptr, -1};
   return guarded([] {
+    require_gil();
     Ref module = own(PyModule_Create(&definition));
     if (PyModule_AddStringConstant(module.get(), "__version__", WHARF_VERSION) != 0) throw Raised{};
     add_exceptions(module.get());

@@ -107,6 +107,16 @@ Ref get(RecordsObject& self, const Arguments& arguments) {
       self, view.read([&](Snapshot& reader) { return self.handle().get(reader, std::move(given.key)); }));
 }
 
+Ref decode(RecordsObject& self, const Arguments& arguments) {
+  const auto [commit, key, value] = arguments.match({"point", "key", "value"}, 2);
+  const Point point = parse_point(commit);
+  const std::string key_bytes{BytesArgument(key)};
+  const auto row = value == Py_None ? std::nullopt : std::optional(std::string(BytesArgument(value)));
+  return to_dict(self, waiting(Object<DatabaseObject>::of(self.database.get()), [&](Database& database) {
+                   return self.handle().decode(database, point, key_bytes, row);
+                 }));
+}
+
 template <Record (Records::*call)(Transaction&, Fields) const>
 Ref store(RecordsObject& self, const Arguments& arguments) {
   TransactionObject& view = first_of(arguments, transaction_type);
@@ -236,6 +246,9 @@ void add_records_types(PyObject* module) {
   static PyMethodDef methods[] = {
       method<get>("get", "get(snapshot, *key): the record as a dict, or None."),
       method<find>("find", "The records that equal `where`, in the order of a key or an index."),
+      method<decode>(
+          "decode",
+          "decode(point, key, value=None): the record that a change in the feed stands for, or None."),
       method<store<&Records::insert>>("insert", "insert(txn, **fields): add a record, and return it."),
       method<store<&Records::put>>("put", "put(txn, **fields): add or replace a record, and return it."),
       method<update>("update", "update(txn, *key, **changes): the changed record, or None."),

@@ -9,16 +9,17 @@
 namespace wharf::records {
 namespace {
 
-constexpr int64_t schema_version = 1;
+constexpr int64_t first_version = 1;
+constexpr int64_t version_with_former_names = 2;
 
-std::string encode(const Schema& schema) {
+std::string encode(const StoredSchema& schema) {
   std::string row;
   const auto number = [&](uint64_t value) { append_to_row(row, static_cast<int64_t>(value)); };
   const auto places = [&](const std::vector<size_t>& list) {
     number(list.size());
     for (const size_t place : list) number(place);
   };
-  number(schema_version);
+  number(schema.former_names.empty() ? first_version : version_with_former_names);
   // A table that is dropped and defined again has new ids, so its row must differ from the one that handles have seen.
   number(std::uniform_int_distribution<uint64_t>()(*std::make_unique<std::random_device>()));
   number(schema.columns.size());
@@ -30,6 +31,11 @@ std::string encode(const Schema& schema) {
   }
   places(schema.key);
   places(schema.expiry ? std::vector{*schema.expiry} : std::vector<size_t>());
+  if (!schema.former_names.empty()) number(schema.former_names.size());
+  for (const auto& [name, place] : schema.former_names) {
+    append_to_row(row, name);
+    number(place);
+  }
   for (const Index& index : schema.indexes) {
     places(index.columns);
     number(index.unique ? 1 : 0);
@@ -38,7 +44,7 @@ std::string encode(const Schema& schema) {
   return row;
 }
 
-Layout locate(Snapshot& snapshot, const Schema& schema) {
+Layout locate(Snapshot& snapshot, const StoredSchema& schema) {
   const auto table = [&](const std::string& name) {
     if (const std::optional<Table> found = snapshot.find_table(name)) return *found;
     fail(schema,
@@ -58,7 +64,7 @@ Layout locate(Snapshot& snapshot, const Schema& schema) {
 }
 
 // An index that a salvage doubts stays ready in its row, or it would pass for a new one, which refuses no write.
-Schema with_stored_readiness(Snapshot& snapshot, Table catalogue, Schema schema) {
+StoredSchema with_stored_readiness(Snapshot& snapshot, Table catalogue, StoredSchema schema) {
   const std::optional<Bytes> row = snapshot.peek(catalogue, schema.name);
   if (!row) return schema;
   for (const Index& old : decode_schema(schema.name, *row).indexes)
@@ -72,10 +78,37 @@ Table catalogue_for(Snapshot& snapshot, std::string_view name) {
   return *catalogue;
 }
 
+Schema without_dropped_columns(Schema schema) {
+  const auto renumber = [&](size_t& place) {
+    place -= std::count_if(schema.columns.data(), &schema.columns[place], is_dropped);
+  };
+  std::ranges::for_each(schema.key, renumber);
+  for (Index& index : schema.indexes) std::ranges::for_each(index.columns, renumber);
+  if (schema.expiry) renumber(*schema.expiry);
+  std::erase_if(schema.columns, is_dropped);
+  return schema;
+}
+
+Schema only_key_of(const Schema& schema) {
+  Schema key{.name = schema.name};
+  for (const size_t place : schema.key) {
+    key.key.push_back(key.columns.size());
+    key.columns.push_back(schema.columns[place]);
+  }
+  return key;
+}
+
 }  // namespace
 
-Schema decode_schema(std::string_view name, Bytes row) {
-  Schema schema{.name = std::string(name)};
+Record Layout::record_of(std::vector<Value> values) const {
+  for (size_t place = values.size(); values.size() > shown->columns.size();) {
+    if (is_dropped(columns[--place])) values.erase(values.begin() + static_cast<ptrdiff_t>(place));
+  }
+  return {shown, std::move(values)};
+}
+
+StoredSchema decode_schema(std::string_view name, Bytes row) {
+  StoredSchema schema{{.name = std::string(name)}};
   const auto below = [&](size_t limit) {
     const auto number = static_cast<size_t>(take<int64_t>(row));
     if (number >= limit) fail_undecodable();
@@ -86,7 +119,8 @@ Schema decode_schema(std::string_view name, Bytes row) {
     for (size_t& place : list) place = below(schema.columns.size());
     return list;
   };
-  if (take<int64_t>(row) != schema_version)
+  const auto version = take<int64_t>(row);
+  if (version != first_version && version != version_with_former_names)
     fail(schema, "a later release of Wharf defined them; upgrade this one", Errc::incompatible);
   take<int64_t>(row);
   schema.columns.resize(below(columns_max + 1));
@@ -95,6 +129,10 @@ Schema decode_schema(std::string_view name, Bytes row) {
               take_value(row)};
   schema.key = places();
   for (const size_t place : places()) schema.expiry = place;
+  for (size_t count = version == first_version ? 0 : below(row.size()); count > 0; --count) {
+    const auto former_name = take<std::string>(row);
+    schema.former_names[former_name] = below(schema.columns.size());
+  }
   while (!row.empty()) schema.indexes.push_back({places(), below(2) == 1, below(2) == 1});
   return schema;
 }
@@ -120,7 +158,7 @@ std::optional<Layout> read_layout(Snapshot& snapshot, std::string_view name) {
   return locate(snapshot, decode_schema(name, *stored));
 }
 
-void store_schema(Transaction& transaction, const Schema& schema) {
+void store_schema(Transaction& transaction, const StoredSchema& schema) {
   if (const std::optional<Table> guard = transaction.find_table(load_guard_name(schema)))
     transaction.drop_table(*guard);
   const Table catalogue = transaction.create_table(catalogue_name);
@@ -129,16 +167,21 @@ void store_schema(Transaction& transaction, const Schema& schema) {
   for (const Index& index : schema.indexes) transaction.create_table(index_table_name(schema, index));
 }
 
-Records::State::State(Snapshot& snapshot, std::string_view name, std::vector<std::string> known_columns)
+Records::State::State(Snapshot& snapshot, std::string_view name, Knowledge knowledge, std::string pending)
     : catalogue_(catalogue_for(snapshot, name)),
       name_(name),
       rows_table_name_(rows_table_name(name_)),
-      known_columns_(std::move(known_columns)) {
+      knowledge_(std::move(knowledge)),
+      pending_(std::move(pending)) {
   layout(snapshot);
 }
 
 Records::State::~State() {
   for (const Seen* seen = latest_; seen != nullptr;) delete std::exchange(seen, seen->earlier);
+}
+
+bool Records::State::is_defined(Snapshot& snapshot) const {
+  return snapshot.peek(catalogue_, name_).has_value();
 }
 
 const std::shared_ptr<const Layout>& Records::State::layout(Snapshot& snapshot) {
@@ -151,16 +194,51 @@ const std::shared_ptr<const Layout>& Records::State::layout(Snapshot& snapshot) 
   }
   auto added = std::make_unique<Seen>(Seen{std::string(*stored), nullptr, latest_});
   Layout layout = locate(snapshot, decode_schema(name_, added->stored));
-  if (known_columns_.empty()) {  // only in the constructor
-    for (const Column& column : layout.columns) known_columns_.push_back(column.name);
-  }
-  for (size_t place = 0; place < layout.columns.size(); ++place) {
-    if (std::ranges::find(known_columns_, layout.columns[place].name) == known_columns_.end())
-      layout.unknown_columns.push_back(place);
-  }
+  adapt_to_program(layout);
+  layout.lifetime = std::make_shared<Lifetime>();
   added->layout = std::make_shared<Layout>(std::move(layout));
   while (!latest_.compare_exchange_weak(added->earlier, added.get())) continue;
   return added.release()->layout;
+}
+
+const std::shared_ptr<const Layout>& Records::State::layout_for_writing(Transaction& transaction) {
+  const std::shared_ptr<const Layout>& found = layout(transaction);
+  if (!found->to_store) return found;
+  store_schema(transaction, *found->to_store);
+  return layout(transaction);
+}
+
+void Records::State::adapt_to_program(Layout& layout) {
+  if (!pending_.empty()) {
+    const StoredSchema wanted = apply_definition(layout, pending_).schema;
+    if (wanted.columns != layout.columns) {
+      layout.columns = wanted.columns;
+      layout.former_names = wanted.former_names;
+      layout.to_store = static_cast<const StoredSchema&>(layout);
+    }
+  }
+  if (names_at_start_.empty()) {  // only in the constructor
+    for (const Column& column : layout.columns) names_at_start_.push_back(column.name);
+  }
+  enum class Known { not_at_all, at_start, by_definition };
+  std::vector<Known> known(layout.columns.size());
+  const StoredSchema stored = layout;
+  const auto show_as = [&](const std::string& name, Known how) {
+    if (const std::optional<size_t> place = stored.find_place(name);
+        place && !is_dropped(stored.columns[*place])) {
+      layout.columns[*place].name = name;
+      known[*place] = how;
+    }
+  };
+  for (const std::string& name : names_at_start_) show_as(name, Known::at_start);
+  for (const std::string& name : knowledge_.columns) show_as(name, Known::by_definition);
+  for (size_t place = 0; place < known.size(); ++place) {
+    if (known[place] == Known::by_definition || is_dropped(layout.columns[place])) continue;
+    const bool may_know = known[place] == Known::at_start && !knowledge_.is_whole;
+    (may_know ? layout.doubtful_columns : layout.unknown_columns).push_back(place);
+  }
+  layout.shown = std::make_shared<Schema>(without_dropped_columns(layout));
+  layout.shown_key = std::make_shared<Schema>(only_key_of(layout));
 }
 
 }  // namespace wharf::records

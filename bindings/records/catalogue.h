@@ -14,28 +14,44 @@ std::string index_table_name(const Schema& schema, const Index& index);
 // A bulk load's commit cannot read a schema. It includes this empty table instead, which any change of that schema drops.
 std::string load_guard_name(const Schema& schema);
 
-// A schema with the tables that hold its rows and indexes.
-struct Layout : Schema {
-  Table rows;
-  std::vector<Table> index_tables;
-  std::set<size_t> salvaged;  // the indexes that were ready until a salvage doubted them
-  std::vector<size_t>
-      unknown_columns;  // the places of those that the program does not know, which its `put` keeps
+// What the feed has shown of the commits in which a table of records existed. Any value that was once stored stays true.
+struct Lifetime {
+  std::atomic<uint64_t> known_from = UINT64_MAX;
+  std::atomic<uint64_t> unknown_before = 0;
 };
 
-Schema decode_schema(std::string_view name, Bytes row);
+// A schema with the tables that hold its rows and indexes.
+struct Layout : StoredSchema {
+  Table rows;
+  std::vector<Table> index_tables;
+  std::set<size_t> salvaged;             // the indexes that were ready until a salvage doubted them
+  std::vector<size_t> unknown_columns;   // those that the program does not know, which its `put` keeps
+  std::vector<size_t> doubtful_columns;  // those that it may know or not, which its `put` refuses to reset
+  // As the program is shown it, with no dropped column, and the same with only the key's columns.
+  std::shared_ptr<const Schema> shown, shown_key;
+  std::optional<StoredSchema>
+      to_store;  // before the first write, if the program defined its columns on a standby
+  std::shared_ptr<Lifetime> lifetime;
+
+  Record record_of(std::vector<Value> values) const;
+};
+
+StoredSchema decode_schema(std::string_view name, Bytes row);
 std::optional<Layout> read_layout(Snapshot& snapshot, std::string_view name);
-void store_schema(Transaction& transaction, const Schema& schema);  // creates the tables that it lacks
+void store_schema(Transaction& transaction, const StoredSchema& schema);  // creates the tables that it lacks
 
 class [[gnu::visibility("hidden")]] Records::State {
  public:
-  // With no `known_columns`, the program is taken to know those that the table has in `snapshot`.
-  State(Snapshot & snapshot, std::string_view name, std::vector<std::string> known_columns = {});
+  // A definition that is `pending` could not be stored, since this is a standby. It changes only columns.
+  State(Snapshot & snapshot, std::string_view name, Knowledge knowledge = {}, std::string pending = {});
   State(const State&) = delete;
   State& operator=(const State&) = delete;
   ~State();
 
+  bool is_defined(Snapshot & snapshot) const;
+  // Its columns have the names by which the program knows them.
   const std::shared_ptr<const Layout>& layout(Snapshot & snapshot);
+  const std::shared_ptr<const Layout>& layout_for_writing(Transaction & transaction);
   Table catalogue() const {
     return catalogue_;
   }
@@ -48,10 +64,14 @@ class [[gnu::visibility("hidden")]] Records::State {
     const Seen* earlier;
   };
 
+  void adapt_to_program(Layout & layout);
+
   Table catalogue_;
   std::string name_;
   std::string rows_table_name_;
-  std::vector<std::string> known_columns_;
+  Knowledge knowledge_;
+  std::string pending_;
+  std::vector<std::string> names_at_start_;
   std::atomic<const Seen*> latest_ = nullptr;
 };
 

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <utility>
 
 #include "records/schema.h"
 
@@ -15,6 +16,8 @@ struct Definition {
   std::vector<Column> columns;
   std::vector<Names> keys, expiries;
   std::vector<std::pair<Names, bool>> indexes;  // with whether each is unique
+  std::vector<std::pair<std::string, std::string>> renames;
+  Names drops;
 };
 
 bool is_digit(char next) {
@@ -55,6 +58,12 @@ class Parser {
     if (skip({"index", "("})) return into.indexes.push_back({names(), false});
     if (skip({"unique", "("})) return into.indexes.push_back({names(), true});
     if (skip({"expire", "("})) return into.indexes.push_back({into.expiries.emplace_back(names()), false});
+    if (skip({"drop", "column"})) return into.drops.push_back(name());
+    if (skip({"rename", "column"})) {
+      const std::string_view from = name();
+      if (!skip({"to"})) expected("\"to\" and the new name");
+      return void(into.renames.emplace_back(from, name()));
+    }
     const std::string_view column_name = name();
     Column& column = into.columns.emplace_back(Column{std::string(column_name), type()});
     for (;;) {
@@ -151,19 +160,67 @@ class Parser {
   std::string_view token_, rest_;
 };
 
-std::vector<size_t> places_of(const Schema& schema, const Names& names) {
+size_t live_place_of(const StoredSchema& schema, std::string_view name) {
+  const std::optional<size_t> place = schema.find_place(name);
+  if (!place) fail(schema, "there is no column " + quoted_name(name));
+  if (is_dropped(schema.columns[*place]))
+    fail(schema, quoted_name(name) +
+                     " was dropped, and its name cannot be used again; take it out of the definition");
+  return *place;
+}
+
+std::vector<size_t> places_of(const StoredSchema& schema, const Names& names) {
   if (names.size() > index_columns_max)
     fail(schema, "a key or an index has at most 16 columns", Errc::limit_exceeded);
   std::vector<size_t> places;
   for (const std::string_view name : names) {
     if (std::ranges::count(names, name) > 1)
       fail(schema, quoted_name(name) + " is in one key or index twice");
-    places.push_back(schema.place_of(name));
+    places.push_back(live_place_of(schema, name));
   }
   return places;
 }
 
-void add_column(Schema& schema, const Schema& existing, Column column) {
+void rename_column(StoredSchema& schema, const std::string& from, const std::string& to) {
+  const std::optional<size_t> old_place = schema.find_place(from), new_place = schema.find_place(to);
+  if (new_place && old_place.value_or(*new_place) == new_place) return;
+  Column& column = schema.columns[live_place_of(schema, from)];
+  if (new_place || std::ranges::any_of(schema.columns, [&](const Column& other) {
+        return &other != &column && is_alike(other.name, to);
+      }))
+    fail(schema, quoted_name(from) + " cannot be renamed to " + quoted_name(to) +
+                     ", which is or was another column's name");
+  schema.former_names.emplace(std::exchange(column.name, to), old_place.value());
+}
+
+// So a new table suits the same programs as one that was renamed.
+void note_former_name(StoredSchema& schema, const std::string& from, const std::string& to) {
+  const size_t place = live_place_of(schema, to);
+  if (!schema.find_place(from)) schema.former_names.emplace(from, place);
+  rename_column(schema, from, to);  // which refuses two columns
+}
+
+void drop_column(StoredSchema& schema, std::string_view name, const Knowledge& knowledge) {
+  const std::optional<size_t> place = schema.find_place(name);
+  if (!place || is_dropped(schema.columns[*place])) return;
+  const auto has_it = [&](const std::vector<size_t>& places) {
+    return std::ranges::count(places, *place) > 0;
+  };
+  if (std::ranges::any_of(knowledge.columns,
+                          [&](const std::string& known) { return schema.find_place(known) == place; }))
+    fail(schema, "the definition both has and drops " + quoted_name(name));
+  if (has_it(schema.key) || schema.expiry == place)
+    fail(schema, quoted_name(name) + " cannot be dropped, since the primary key or the expiry needs it");
+  if (const auto index = std::ranges::find_if(schema.indexes, has_it, &Index::columns);
+      index != schema.indexes.end())
+    fail(schema, quoted_name(name) + " is in the index on " + column_list(schema, index->columns) +
+                     "; drop that first");
+  schema.former_names.emplace(std::exchange(schema.columns[*place], {}).name, *place);
+}
+
+void add_column(StoredSchema& schema, const Schema& existing, Column column) {
+  if (schema.former_names.contains(column.name))
+    column.name = schema.columns[live_place_of(schema, column.name)].name;
   const auto same = std::ranges::find_if(schema.columns,
                                          [&](const Column& old) { return is_alike(old.name, column.name); });
   const auto place = static_cast<size_t>(same - schema.columns.begin());
@@ -182,7 +239,7 @@ void add_column(Schema& schema, const Schema& existing, Column column) {
   schema.columns.push_back(std::move(column));
 }
 
-void set_key(Schema& schema, const std::vector<Names>& keys) {
+void set_key(StoredSchema& schema, const std::vector<Names>& keys) {
   for (const Names& names : keys) {
     if (!schema.key.empty() && schema.key != places_of(schema, names))
       fail(schema,
@@ -193,8 +250,8 @@ void set_key(Schema& schema, const std::vector<Names>& keys) {
   for (const size_t place : schema.key) schema.columns[place].not_null = true;
 }
 
-void set_expiry(Schema& schema, const Names& names) {
-  const size_t place = schema.place_of(names.front());
+void set_expiry(StoredSchema& schema, const Names& names) {
+  const size_t place = live_place_of(schema, names.front());
   if (names.size() > 1 || schema.columns[place].type > Type::real || schema.expiry.value_or(place) != place)
     fail(schema, "records expire by one integer or real column, which cannot be changed");
   schema.expiry = place;
@@ -202,26 +259,34 @@ void set_expiry(Schema& schema, const Names& names) {
 
 }  // namespace
 
-Defined apply_definition(const Schema& existing, std::string_view definition) {
+Defined apply_definition(const StoredSchema& existing, std::string_view definition) {
   if (!is_name(existing.name))
     fail(existing, "a name has up to 128 letters, digits and underscores, and starts with no digit");
   Definition read = Parser(existing, definition).read();
   Defined defined{existing};
-  Schema& schema = defined.schema;
+  StoredSchema& schema = defined.schema;
+  const bool is_new = existing.columns.empty();
+  for (const auto& [from, to] : read.renames) {
+    if (!is_new) rename_column(schema, from, to);
+  }
   for (Column& column : read.columns) {
-    if (!read.keys.empty()) defined.known_columns.push_back(column.name);
+    defined.knowledge.columns.push_back(column.name);
     add_column(schema, existing, std::move(column));
   }
+  for (auto rename = read.renames.rbegin(); is_new && rename != read.renames.rend(); ++rename)
+    note_former_name(schema, rename->first, rename->second);
+  defined.knowledge.is_whole = !read.keys.empty();
   set_key(schema, read.keys);
   for (const Names& names : read.expiries) set_expiry(schema, names);
   for (const auto& [names, unique] : read.indexes) {
-    const Index index{places_of(schema, names), unique, existing.columns.empty()};
+    const Index index{places_of(schema, names), unique, is_new};
     const auto same = std::ranges::find_if(schema.indexes, [&](const Index& old) {
       return old.columns == index.columns && old.unique == index.unique;
     });
     defined.indexes.push_back(same - schema.indexes.begin());
     if (same == schema.indexes.end()) schema.indexes.push_back(index);
   }
+  for (const std::string_view name : read.drops) drop_column(schema, name, defined.knowledge);
   return defined;
 }
 

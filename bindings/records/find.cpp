@@ -87,7 +87,7 @@ std::optional<Record> Found::next() {
     state.next = State::Next::step;
     if (is_expired(*state.layout, values)) continue;
     --state.left;
-    return Record{state.layout, std::move(values)};
+    return state.layout->record_of(std::move(values));
   }
   return std::nullopt;
 }

@@ -55,10 +55,15 @@ Record store(Transaction& transaction, const std::shared_ptr<const Layout>& layo
   now.values.reserve(layout->columns.size());
   for (const Column& column : layout->columns) now.values.push_back(column.default_value);
   const std::vector<bool> is_given = assign(*layout, now.values, fields);
-  std::vector<size_t> kept;
-  for (const size_t place : layout->unknown_columns) {
-    if (replaces && !is_given[place]) kept.push_back(place);
-  }
+  const auto left_out = [&](const std::vector<size_t>& columns) {
+    std::vector<size_t> places;
+    for (const size_t place : columns) {
+      if (replaces && !is_given[place]) places.push_back(place);
+    }
+    return places;
+  };
+  const std::vector<size_t> kept = left_out(layout->unknown_columns),
+                            doubted = left_out(layout->doubtful_columns);
   const size_t first = layout->key.at(0);
   const bool needs_id = layout->key.size() == 1 && layout->columns[first].type == Type::integer &&
                         type_of(now.values[first]) == Type::null;
@@ -67,40 +72,46 @@ Record store(Transaction& transaction, const std::shared_ptr<const Layout>& layo
     if (needs_id) now.values[first] = next_id();
     now.key = key_of(now.values, layout->key);
     // With no index to keep up and no column to keep, a put need not know what it replaces, and so conflicts with nothing.
-    if (needs_id || !replaces || !layout->indexes.empty() || !kept.empty())
+    if (needs_id || !replaces || !layout->indexes.empty() || !kept.empty() || !doubted.empty())
       old = read_record(transaction, *layout, now.key);
   } while (needs_id && old);
   if (old && !is_expired(*layout, old->values)) {
     for (const size_t place : kept) now.values[place] = old->values[place];
+    for (const size_t place : doubted) {
+      if (now.values[place] == old->values[place]) continue;
+      fail(*layout, "this put would reset " + quoted_name(layout->columns[place].name) +
+                        ", which a newer program may have added; give that column, use update, or open the "
+                        "table with its whole definition");
+    }
   }
   check_nulls(*layout, now.values);
   replace_record(transaction, *layout, old && replaces ? &*old : nullptr, &now, !old);
-  return {layout, std::move(now.values)};
+  return layout->record_of(std::move(now.values));
 }
 
 }  // namespace
 
 std::shared_ptr<const Schema> Records::schema(Snapshot& snapshot) const {
-  return state_->layout(snapshot);
+  return state_->layout(snapshot)->shown;
 }
 
 std::optional<Record> Records::get(Snapshot& snapshot, Key key) const {
   const std::shared_ptr<const Layout>& layout = state_->layout(snapshot);
   std::optional<Stored> record = read_live(snapshot, *layout, key);
   if (!record) return std::nullopt;
-  return Record{layout, std::move(record->values)};
+  return layout->record_of(std::move(record->values));
 }
 
 Record Records::insert(Transaction& transaction, Fields fields) const {
-  return store(transaction, state_->layout(transaction), fields, false);
+  return store(transaction, state_->layout_for_writing(transaction), fields, false);
 }
 
 Record Records::put(Transaction& transaction, Fields fields) const {
-  return store(transaction, state_->layout(transaction), fields, true);
+  return store(transaction, state_->layout_for_writing(transaction), fields, true);
 }
 
 std::optional<Record> Records::update(Transaction& transaction, Key key, Fields changes) const {
-  const std::shared_ptr<const Layout>& layout = state_->layout(transaction);
+  const std::shared_ptr<const Layout>& layout = state_->layout_for_writing(transaction);
   const std::optional<Stored> old = read_live(transaction, *layout, key);
   if (!old) return std::nullopt;
   Stored now{.values = old->values};
@@ -108,7 +119,7 @@ std::optional<Record> Records::update(Transaction& transaction, Key key, Fields 
   check_nulls(*layout, now.values);
   now.key = key_of(now.values, layout->key);
   replace_record(transaction, *layout, &*old, &now);
-  return Record{layout, std::move(now.values)};
+  return layout->record_of(std::move(now.values));
 }
 
 bool Records::erase(Transaction& transaction, Key key) const {

@@ -119,6 +119,7 @@ Values decode_record(const Schema& schema, Bytes key, Bytes row) {
     // A row ends early if columns were added after it was written.
     if (!is_in_key(schema, place))
       values[place] = row.empty() ? Value(column.default_value) : take_value(row);
+    if (is_dropped(column)) values[place] = Null();
     if (type_of(values[place]) != column.type && (column.not_null || type_of(values[place]) != Type::null))
       fail_undecodable();
   }

@@ -62,6 +62,13 @@ size_t Schema::place_of(std::string_view column) const {
   return found - columns.begin();
 }
 
+std::optional<size_t> StoredSchema::find_place(std::string_view column) const {
+  if (const auto found = std::ranges::find(columns, column, &Column::name); found != columns.end())
+    return found - columns.begin();
+  const auto former = former_names.find(column);
+  return former == former_names.end() ? std::nullopt : std::optional(former->second);
+}
+
 std::vector<size_t> Schema::order_of(const Index& index) const {
   std::vector<size_t> order = index.columns;
   if (!index.unique) order.insert(order.end(), key.begin(), key.end());

@@ -65,7 +65,7 @@ struct Gap {
   // The definition is applied again only if the schema has changed, which no batch of an index's build does.
   Gap& measure(Snapshot& snapshot) {
     stored = read_layout(snapshot, name);
-    Schema existing = stored ? Schema(*stored) : Schema{.name = std::string(name)};
+    StoredSchema existing = stored ? StoredSchema(*stored) : StoredSchema{{.name = std::string(name)}};
     if (existing == applied_to) return *this;
     wanted = apply_definition(existing, definition);
     applied_to = std::move(existing);
@@ -73,23 +73,26 @@ struct Gap {
   }
 
   // What is stored while indexes are being built. The expiry comes last, since it hides and erases records.
-  Schema interim() const {
-    Schema schema = wanted.schema;
+  StoredSchema interim() const {
+    StoredSchema schema = wanted.schema;
     if (stored && !unready().empty()) schema.expiry = stored->expiry;
     return schema;
   }
-  bool lacks_interim() const { return !stored || interim() != static_cast<const Schema&>(*stored); }
+  bool lacks_interim() const { return !stored || interim() != static_cast<const StoredSchema&>(*stored); }
   std::set<size_t> unready() const {
     std::set<size_t> places(wanted.indexes.begin(), wanted.indexes.end());
     std::erase_if(places, [&](size_t index) { return wanted.schema.indexes[index].ready; });
     return places;
   }
   bool is_closed() const { return !lacks_interim() && unready().empty(); }
+  bool is_only_of_columns() const {
+    return stored && unready().empty() && wanted.schema.expiry == stored->expiry;
+  }
 
   std::string_view name;
   std::string_view definition;
   std::optional<Layout> stored;
-  std::optional<Schema> applied_to;
+  std::optional<StoredSchema> applied_to;
   Defined wanted;
 };
 
@@ -104,7 +107,7 @@ Error refusal_of(const Schema& schema, size_t index, const Error& cause) {
 // Takes one step. If that shows an index to be impossible, it removes all the new ones and returns why. They become
 // ready together, so nobody has relied on one by then.
 std::optional<Error> narrow(Transaction& transaction, const Gap& gap) {
-  Schema schema = gap.wanted.schema;
+  StoredSchema schema = gap.wanted.schema;
   // A bulk load that is killed leaves an empty one.
   const std::optional<Table> plain =
       gap.stored ? std::nullopt : transaction.find_table(rows_table_name(schema.name));
@@ -156,12 +159,10 @@ size_t sweep_some(Transaction& transaction, const Layout& layout, double until) 
   return count;
 }
 
-}  // namespace
-
-Records Records::define(Database& database, std::string_view name, std::string_view definition) {
+Records define_durably(Database& database, std::string_view name, std::string_view definition) {
   for (Gap gap{name, definition};;) {
     if (Snapshot snapshot = database.snapshot(); gap.measure(snapshot).is_closed())
-      return Records(std::make_shared<State>(snapshot, name, gap.wanted.known_columns));
+      return Records(std::make_shared<Records::State>(snapshot, name, gap.wanted.knowledge));
     std::optional<Error> refusal;
     for (bool is_closed = false; !is_closed && !refusal;) {
       database.update([&](Transaction& transaction) {
@@ -171,6 +172,23 @@ Records Records::define(Database& database, std::string_view name, std::string_v
       if (!is_closed && !refusal) check_interrupted(database);
     }
     if (refusal) throw Error(*refusal);
+  }
+}
+
+}  // namespace
+
+Records Records::define(Database& database, std::string_view name, std::string_view definition) {
+  try {
+    return define_durably(database, name, definition);
+  } catch (const Error& error) {
+    if (error.code() != Errc::not_primary) throw;
+    Snapshot snapshot = database.snapshot();
+    Gap gap{name, definition};
+    if (!gap.measure(snapshot).is_only_of_columns())
+      fail(gap.wanted.schema,
+           std::string("a new table, index or expiry must be defined on the primary first: ") + error.what(),
+           error.code());
+    return Records(std::make_shared<State>(snapshot, name, gap.wanted.knowledge, std::string(definition)));
   }
 }
 
@@ -199,7 +217,8 @@ uint64_t Records::sweep(Database& database) const {
 }
 
 void Records::drop_index(Transaction& transaction, std::string_view index) const {
-  const Layout& layout = *state_->layout(transaction);
+  // With the stored names of its columns, and not this program's.
+  const Layout layout = read_layout(transaction, state_->layout_for_writing(transaction)->name).value();
   const Defined named = apply_definition(layout, index);
   if (named.indexes.size() != 1) fail(layout, "name one index, as in \"index(a, b)\" or \"unique(a)\"");
   const size_t place = named.indexes.front();

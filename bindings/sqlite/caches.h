@@ -23,6 +23,7 @@ class Caches {
   Bytes to_store(uint64_t offset, Bytes written);
   void note_commit(const StoredFile& file, const Snapshot& view);
   bool has_pages_of(const StoredFile& file) const { return pages_ == file.version(); }
+  void note_pages_of(const StoredFile& file) { pages_ = file.version(); }
   void distrust_pages() { pages_.reset(); }
 
  private:

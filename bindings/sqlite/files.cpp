@@ -14,6 +14,10 @@ MainFile& main_of(sqlite3_file* file) {
   return *static_cast<File*>(file)->main;
 }
 
+WalMode& wal_of(sqlite3_file* file) {
+  return main_of(file).wal().value();
+}
+
 void note_call(sqlite3_file* file) {
   if (MainFile* const main = static_cast<File*>(file)->main) main->note_call();
 }
@@ -47,8 +51,12 @@ constexpr sqlite3_io_methods main_methods{
           return guarded(SQLITE_IOERR_FSTAT,
                          [&] { return *size = static_cast<int64_t>(main_of(file).size()), SQLITE_OK; });
         },
-    .xLock = [](sqlite3_file* file,
-                int level) { return guarded(SQLITE_IOERR_LOCK, [&] { return main_of(file).lock(level); }); },
+    .xLock =
+        [](sqlite3_file* file, int level) {
+          MainFile& main = main_of(file);
+          return guarded(SQLITE_IOERR_LOCK,
+                         [&] { return main.wal() ? main.wal()->lock_file() : main.lock(level); });
+        },
     .xUnlock =
         [](sqlite3_file* file, int level) {
           return guarded(SQLITE_IOERR_UNLOCK, [&] { return main_of(file).unlock(level); });
@@ -64,6 +72,22 @@ constexpr sqlite3_io_methods main_methods{
           note_call(file);  // the only one that a rollback is sure to make
           return SQLITE_IOCAP_SAFE_APPEND | SQLITE_IOCAP_SEQUENTIAL | SQLITE_IOCAP_POWERSAFE_OVERWRITE;
         }};
+
+// Given these, SQLite would enter WAL mode whenever it liked. So a file gets them only once that is known to be safe.
+constexpr sqlite3_io_methods main_methods_with_wal = [] {
+  sqlite3_io_methods methods = main_methods;
+  methods.iVersion = 2;
+  methods.xShmMap = [](sqlite3_file* file, int region, int /*bytes*/, int /*extends*/, volatile void** out) {
+    return guarded(SQLITE_IOERR_SHMMAP,
+                   [&] { return *out = wal_of(file).frames().index_region(region), SQLITE_OK; });
+  };
+  methods.xShmLock = [](sqlite3_file* file, int first, int count, int flags) {
+    return guarded(SQLITE_IOERR_LOCK, [&] { return wal_of(file).lock_index(first, count, flags); });
+  };
+  methods.xShmBarrier = [](sqlite3_file*) {};
+  methods.xShmUnmap = [](sqlite3_file*, int) { return SQLITE_OK; };
+  return methods;
+}();
 
 std::string& journal_of(sqlite3_file* file) {
   return *static_cast<File*>(file)->journal;
@@ -106,7 +130,31 @@ constexpr sqlite3_io_methods journal_methods = [] {
   return methods;
 }();
 
+constexpr sqlite3_io_methods wal_methods = [] {
+  sqlite3_io_methods methods = journal_methods;
+  methods.xClose = [](sqlite3_file* file) { return main_of(file).close_wal(), SQLITE_OK; };
+  methods.xRead = [](sqlite3_file* file, void* out, int bytes, sqlite3_int64 offset) {
+    return guarded(SQLITE_IOERR_READ, [&] {
+      return wal_of(file).frames().read(std::span(static_cast<char*>(out), bytes), offset);
+    });
+  };
+  methods.xWrite = [](sqlite3_file* file, const void* from, int bytes, sqlite3_int64 offset) {
+    return guarded(SQLITE_IOERR_WRITE, [&] {
+      return wal_of(file).frames().write(Bytes(static_cast<const char*>(from), bytes), offset);
+    });
+  };
+  methods.xTruncate = [](sqlite3_file*, sqlite3_int64) { return SQLITE_OK; };
+  methods.xFileSize = [](sqlite3_file*, sqlite3_int64* size) {
+    return *size = 0, SQLITE_OK;
+  };  // nothing to recover
+  return methods;
+}();
+
 }  // namespace
+
+bool is_main_file(const sqlite3_file* file) {
+  return file != nullptr && (file->pMethods == &main_methods || file->pMethods == &main_methods_with_wal);
+}
 
 void open_main_file(const char* path, int flags, sqlite3_file* file) {
   *static_cast<File*>(file) = {{&main_methods}, new MainFile(path, flags), nullptr};
@@ -117,11 +165,23 @@ MainFile* main_file_of(sqlite3* connection) {
   const char* const name = sqlite3_db_filename(connection, nullptr);
   if (name == nullptr || *name == '\0') return nullptr;
   sqlite3_file* const main = sqlite3_database_file_object(sqlite3_filename_journal(name));
-  return main->pMethods == &main_methods ? &main_of(main) : nullptr;
+  return is_main_file(main) ? &main_of(main) : nullptr;
 }
 
 void open_journal(MainFile* main, sqlite3_file* file) {
   *static_cast<File*>(file) = {{&journal_methods}, main, new std::string};
+}
+
+bool offer_wal(const char* wal_path) {
+  sqlite3_file* const file = sqlite3_database_file_object(wal_path);
+  if (!is_main_file(file) || !main_of(file).may_need_wal()) return false;
+  file->pMethods = &main_methods_with_wal;
+  return main_of(file).offer_wal();
+}
+
+void open_wal(MainFile& main, sqlite3_file* file) {
+  main.open_wal();
+  *static_cast<File*>(file) = {{&wal_methods}, &main, nullptr};
 }
 
 }  // namespace wharf::sqlite

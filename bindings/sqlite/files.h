@@ -1,4 +1,4 @@
-// The two kinds of file that the VFS gives SQLite.
+// The three kinds of file that the VFS gives SQLite.
 #pragma once
 
 #include <string>
@@ -20,8 +20,11 @@ inline const char* uri_of(const char* path, int flags) {
   return (flags & SQLITE_OPEN_URI) != 0 ? path : nullptr;
 }
 
+bool is_main_file(const sqlite3_file* file);
 void open_main_file(const char* path, int flags, sqlite3_file* file);
 MainFile* main_file_of(sqlite3* connection);  // null unless its main database is on Wharf
 void open_journal(MainFile* main, sqlite3_file* file);
+bool offer_wal(const char* wal_path);  // as SQLite gave it. True if that file is to be said to exist
+void open_wal(MainFile& main, sqlite3_file* file);
 
 }  // namespace wharf::sqlite

@@ -155,6 +155,17 @@ Role Handle::presumed_role() const {
   return wharf::presumed_role(current);
 }
 
+// SQLite prepares a pragma again for each run but its first.
+bool Handle::answer_role(char** words) const {
+  if (sqlite3_stricmp(words[1], "wharf_role") != 0) return false;
+  const Role role = is_empty() ? Role::lone : database().role().role;
+  words[0] = sqlite3_mprintf("%s", role == Role::lone      ? "lone"
+                                   : role == Role::primary ? "primary"
+                                                           : "standby");
+  if (words[0] == nullptr) throw std::bad_alloc();
+  return true;
+}
+
 void Handle::check_has_its_name() const {
   if (file_at(entry_->path) != entry_->file)
     throw Error(Errc::incompatible,

@@ -31,6 +31,8 @@ class Handle {
   bool is_empty() const;
   Database database() const;
   Role presumed_role() const;  // which never waits
+  // Takes the words of SQLITE_FCNTL_PRAGMA. True if they are `PRAGMA wharf_role`, which it has then answered.
+  bool answer_role(char** words) const;
   // Makes the main file whole, if nobody else has it open and no other connection has a transaction.
   bool try_make_whole() const;
 

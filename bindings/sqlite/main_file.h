@@ -20,30 +20,48 @@
 #include "sqlite/rollback_locks.h"
 #include "sqlite/stored_file.h"
 #include "sqlite/super_journal.h"
+#include "sqlite/wal_mode.h"
 
 namespace wharf::sqlite {
 
 // Its methods are those of sqlite3_io_methods, and return SQLite's codes or throw.
-class MainFile {
+class MainFile final : public WalFrames::Pages {
  public:
   MainFile(const char* path, int flags);
   MainFile(const MainFile&) = delete;
   MainFile& operator=(const MainFile&) = delete;
   ~MainFile();
 
-  int read(std::span<char> out, uint64_t offset);
-  int write(Bytes bytes, uint64_t offset);
-  int truncate(uint64_t size);
+  int read(std::span<char> out, uint64_t offset) override;
+  int write(Bytes bytes, uint64_t offset) override;
+  int truncate(uint64_t size) override;
+  int commit() override;
+  void abandon_transaction() override;
   uint64_t size();
   int lock(int level);
   int unlock(int level);
   int control(int operation, void* argument);
   void note_call();
   void end_transaction();
+  bool was_replaced() const { return handle_.was_replaced(); }
+  size_t automatic_checkpoint_frames() const { return sqlite::automatic_checkpoint_frames(*connection_); }
+  int make_whole() const { return handle_.try_make_whole() ? SQLITE_OK : SQLITE_BUSY; }
+
+  // SQLite enters WAL mode if it finds a WAL as a transaction begins.
+  bool may_need_wal() const;
+  bool offer_wal();
+  void open_wal();
+  void close_wal();
+  std::optional<WalMode>& wal() { return wal_; }
+  bool may_keep_cached_pages();  // if not, the caller makes SQLite drop them
 
  private:
   bool is_empty() const;
+  bool wants_wal() const;
+  void listen_if_idle();
+  int answer_pragma(char** words);
   int begin();
+  int begin_for(Checkpoint checkpoint);
   Snapshot take_snapshot();
   void begin_reading();
   bool begin_reading_if_standby();
@@ -56,12 +74,12 @@ class MainFile {
   void seal_if_checked();
   int reserve();
   int become_writer(const std::function<std::chrono::nanoseconds()>& more_time);
-  int commit();
   int commit_beside_other_files(const char* super_journal);
   void remove_super_journal();
   void become_reader();
   std::optional<Transaction> take_writer();
   Transaction& writer();
+  void take_assumed_lock(int level);
   void with_view(const auto& use);
 
   std::string path_;
@@ -76,6 +94,11 @@ class MainFile {
   PagerModes modes_;
   RollbackLocks locks_;
   SuperJournal super_journal_;
+  std::optional<WalMode> wal_;
+  bool is_entering_wal_ = false;
+  bool had_busy_checkpoint_ = false;  // and entered WAL mode unasked, so it keeps the locks that it had
+  bool assumes_lock_ =
+      false;  // SQLite leaves WAL mode with an exclusive lock, which WalMode only pretended to take
   // At most one of these is set.
   std::optional<Snapshot> snapshot_;
   std::optional<Transaction> writer_;

@@ -22,7 +22,7 @@ struct PagerFlags {
 
 namespace {
 
-constexpr uint8_t journal_delete = 0, journal_off = 2, journal_memory = 4;
+constexpr uint8_t journal_delete = 0, journal_off = 2, journal_memory = 4, journal_wal = 5;
 constexpr uintptr_t pager_bytes_max = 4096;
 
 thread_local bool is_trying = false;
@@ -88,6 +88,22 @@ bool is_trying_flags() {
   return is_trying;
 }
 
+// SQLite lists the newest statement first. A query of pragma_table_list runs the same one.
+Checkpoint checkpoint_that_locks(sqlite3* connection) {
+  sqlite3_stmt* each = sqlite3_next_stmt(connection, nullptr);
+  const auto running_text = [&] {
+    const char* const sql = sqlite3_stmt_busy(each) != 0 ? sqlite3_sql(each) : nullptr;
+    return sql != nullptr ? sql : "";
+  };
+  if (std::strcmp(running_text(), "PRAGMA table_list") != 0) return Checkpoint::none;
+  Checkpoint found = Checkpoint::call;
+  while ((each = sqlite3_next_stmt(connection, each)) != nullptr) {
+    if (sqlite3_strlike("%pragma_table_list%", running_text(), 0) == 0) return Checkpoint::none;
+    if (sqlite3_strlike("%pragma%wal_checkpoint%", running_text(), 0) == 0) found = Checkpoint::pragma;
+  }
+  return found;
+}
+
 PagerModes::PagerModes(const char* path)
     : path_(path), text_(path), starts_exclusive_(was_built_with("DEFAULT_LOCKING_MODE=1")) {}
 
@@ -107,19 +123,25 @@ void PagerModes::find_pagers_name(sqlite3* connection) {
   if (matches == 1) pagers_name_ = copied;
 }
 
-bool PagerModes::try_watch() {
+PagerFlags* PagerModes::trusted_flags() const {
   static std::atomic<bool> have_worked = false;
-  if (is_trying) return true;  // the program's automatic extensions may attach a file to the trial
-  if (pagers_name_ == nullptr) return false;
+  if (is_trying || pagers_name_ == nullptr) return nullptr;
   PagerFlags* const flags = pager_of(pagers_name_);
   if (!have_worked) {
     is_trying = true;
     const bool work = flags_work(reinterpret_cast<uintptr_t>(sqlite3_database_file_object(pagers_name_)) -
                                  reinterpret_cast<uintptr_t>(flags));
     is_trying = false;
-    if (!work) return false;
+    if (!work) return nullptr;
     have_worked = true;
   }
+  return flags;
+}
+
+bool PagerModes::try_watch() {
+  if (is_trying) return true;  // the program's automatic extensions may attach a file to the trial
+  PagerFlags* const flags = trusted_flags();
+  if (flags == nullptr) return false;
   const std::lock_guard lock(mutex_);
   flags_ = flags;
   if (is_sealed_) apply();
@@ -132,11 +154,25 @@ void PagerModes::note_connection() {
   try_watch();
 }
 
+void PagerModes::find_pager(sqlite3* connection) {
+  if (pagers_name_ != nullptr) return;
+  find_pagers_name(connection);
+  pager_ = trusted_flags();
+  if (is_shared_) try_watch();
+}
+
+void PagerModes::listen_for_checkpoints() {
+  if (pager_ != nullptr && pager_->journal_mode != journal_wal)
+    mode_before_listening_ = std::exchange(pager_->journal_mode, journal_wal);
+}
+
+void PagerModes::stop_listening() {
+  const std::optional<uint8_t> before = std::exchange(mode_before_listening_, {});
+  if (before && pager_->journal_mode == journal_wal) pager_->journal_mode = *before;
+}
+
 void PagerModes::note_lock(sqlite3* connection) {
-  if (pagers_name_ == nullptr) {
-    find_pagers_name(connection);
-    if (is_shared_) try_watch();
-  }
+  find_pager(connection);
   constexpr int first_attached = 2;
   if (!starts_exclusive_ &&
       (sqlite3_db_name(connection, first_attached) == nullptr ||

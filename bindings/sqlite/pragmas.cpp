@@ -3,8 +3,11 @@
 #include <algorithm>
 #include <cstring>
 #include <initializer_list>
+#include <memory>
 
 #include "sqlite/checkpoint.h"
+#include "sqlite/files.h"
+#include "sqlite/vfs.h"
 
 namespace wharf::sqlite {
 namespace {
@@ -23,17 +26,63 @@ bool is_one_of(const char* text, std::initializer_list<const char*> words) {
   return std::ranges::any_of(words, [&](const char* word) { return is_word(text, word); });
 }
 
+// Opening a blob begins a transaction, and does not show in the program's traces.
+int read_once(sqlite3* connection, const char* schema) {
+  sqlite3_blob* blob = nullptr;
+  const int code = sqlite3_blob_open(connection, schema, "sqlite_master", "sql", 0, 0, &blob);
+  sqlite3_blob_close(blob);
+  return code == SQLITE_ERROR ? SQLITE_OK : code;  // there is no such row
+}
+
+int run_pragma(sqlite3* connection, const char* schema, const char* text) {
+  const std::unique_ptr<char, void (*)(void*)> pragma(schema != nullptr
+                                                          ? sqlite3_mprintf(R"(pragma "%w".%s)", schema, text)
+                                                          : sqlite3_mprintf("pragma %s", text),
+                                                      sqlite3_free);
+  return pragma ? sqlite3_exec(connection, pragma.get(), nullptr, nullptr, nullptr) : SQLITE_NOMEM;
+}
+
+// A file enters that mode as a transaction begins, and a checkpoint may come before the program's next. An empty file cannot,
+// so it gets its first page, as on SQLite, from a pragma that begins a write and changes nothing.
+int enter_wal(sqlite3* connection, const char* schema) {
+  sqlite3_vfs* vfs = nullptr;
+  sqlite3_file* file = nullptr;
+  sqlite3_file_control(connection, schema, SQLITE_FCNTL_VFS_POINTER, static_cast<void*>(&vfs));
+  sqlite3_file_control(connection, schema, SQLITE_FCNTL_FILE_POINTER, static_cast<void*>(&file));
+  if (!is_wharf_vfs(vfs) || !is_main_file(file)) return SQLITE_OK;
+  sqlite3_int64 size = 0;
+  if (const int code = file->pMethods->xFileSize(file, &size)) return code;
+  if (const int code = size == 0 ? run_pragma(connection, schema, "incremental_vacuum") : SQLITE_OK)
+    return code == SQLITE_READONLY ? SQLITE_OK : code;
+  return read_once(connection, schema);
+}
+
 }  // namespace
 
 // SQLite takes the first mode that the value abbreviates, and any other value for a question.
-void Pragmas::set_journal_mode(const char* value) {
+int Pragmas::set_journal_mode(sqlite3* connection, const char* schema, const char* value) {
   for (const char* const mode : {"delete", "persist", "off", "truncate", "memory", "wal"}) {
     if (!abbreviates(value, mode)) continue;
+    if (is_word(mode, "off")) {  // SQLite will not hear of it, and any of the files may have a WAL
+      if (const int code = run_pragma(connection, schema, "journal_mode = delete")) return code;
+    }
     journal_mode_ = is_word(mode, "wal") ? JournalMode::wal : JournalMode::rollback;
     // Programs ask for these two by habit, and some check the answer. Savepoints need the journal that OFF would drop.
     pretended_journal_mode_ = is_one_of(mode, {"wal", "off"}) ? mode : nullptr;
-    return;
+    if (!is_word(mode, "wal") || sqlite3_get_autocommit(connection) == 0) break;
+    if (schema != nullptr) return enter_wal(connection, schema);
+    for (int index = 0; const char* const name = sqlite3_db_name(connection, index); ++index) {
+      if (const int code = enter_wal(connection, name)) return code;
+    }
+    break;
   }
+  return SQLITE_OK;
+}
+
+void Pragmas::note_end_of_wal() {
+  if (journal_mode_ != JournalMode::wal) return;
+  journal_mode_ = JournalMode::rollback;
+  pretended_journal_mode_ = nullptr;
 }
 
 int Pragmas::answer(sqlite3* connection, char** words, const char* schema) {
@@ -42,7 +91,8 @@ int Pragmas::answer(sqlite3* connection, char** words, const char* schema) {
   const char* const value = words[2];
   const char* answer = nullptr;
   if (is_word(name, "journal_mode")) {
-    if (value != nullptr) set_journal_mode(value);
+    if (const int code = value != nullptr ? set_journal_mode(connection, schema, value) : SQLITE_OK)
+      return code;
     answer = pretended_journal_mode_;
   } else if (is_word(name, "locking_mode") && is_word(value, "exclusive")) {
     answer = "normal";
@@ -94,6 +144,15 @@ void Pragmas::expire_waiting_checkpoint(sqlite3* connection) {
   sqlite3_db_config(connection, SQLITE_DBCONFIG_TRIGGER_EQP, -1, &before);
   for (const int value : {1 - before, before})
     sqlite3_db_config(connection, SQLITE_DBCONFIG_TRIGGER_EQP, value, nullptr);
+}
+
+size_t automatic_checkpoint_frames(sqlite3* connection) {
+  sqlite3_stmt* statement = nullptr;
+  sqlite3_prepare_v2(connection, "pragma wal_autocheckpoint", -1, &statement, nullptr);
+  const int frames =
+      statement != nullptr && sqlite3_step(statement) == SQLITE_ROW ? sqlite3_column_int(statement, 0) : 0;
+  sqlite3_finalize(statement);
+  return frames;
 }
 
 int apply_pragma(sqlite3* connection, const char* pragma) {

@@ -56,11 +56,21 @@ int open(sqlite3_vfs* /*vfs*/, const char* path, sqlite3_file* file, int flags, 
     return guarded(SQLITE_CANTOPEN, [&] { return open_database(path, file, flags, granted); });
   const bool is_journal = path != nullptr && (flags & (SQLITE_OPEN_MAIN_JOURNAL | SQLITE_OPEN_WAL)) != 0;
   if (const std::optional<MainFile*> main = is_journal ? Handle::owner_of_journal(path) : std::nullopt) {
-    if ((flags & SQLITE_OPEN_WAL) != 0) return SQLITE_CANTOPEN;  // commits there would not be in the database
+    const bool is_wal = (flags & SQLITE_OPEN_WAL) != 0;
+    if (is_wal && *main == nullptr) return SQLITE_CANTOPEN;  // its commits would have nowhere to go
     if (granted != nullptr) *granted = flags;
-    return guarded(SQLITE_CANTOPEN, [&] { return open_journal(*main, file), SQLITE_OK; });
+    return guarded(SQLITE_CANTOPEN,
+                   [&] { return is_wal ? open_wal(**main, file) : open_journal(*main, file), SQLITE_OK; });
   }
   return system_vfs->xOpen(system_vfs, path, file, flags, granted);
+}
+
+int find_file(sqlite3_vfs* /*vfs*/, const char* path, int kind, int* exists) {
+  const std::optional<MainFile*> main = Handle::owner_of_journal(path);
+  if (!main) return system_vfs->xAccess(system_vfs, path, kind, exists);
+  const bool is_own_wal = *main != nullptr && std::string_view(path).ends_with("-wal");
+  return guarded(SQLITE_IOERR_ACCESS,
+                 [&] { return *exists = is_own_wal && offer_wal(path) ? 1 : 0, SQLITE_OK; });
 }
 
 // SQLite reads links by itself, so neither the kernel nor the engine would judge them.
@@ -84,10 +94,7 @@ void make_vfs() {
   wharf_vfs.xDelete = [](sqlite3_vfs*, const char* path, int syncs) {
     return Handle::owner_of_journal(path) ? SQLITE_OK : system_vfs->xDelete(system_vfs, path, syncs);
   };
-  wharf_vfs.xAccess = [](sqlite3_vfs*, const char* path, int kind, int* result) {
-    *result = 0;
-    return Handle::owner_of_journal(path) ? SQLITE_OK : system_vfs->xAccess(system_vfs, path, kind, result);
-  };
+  wharf_vfs.xAccess = find_file;
   wharf_vfs.xSleep = [](sqlite3_vfs*, int microseconds) {
     return BusyHandler::skips_sleep(microseconds) ? microseconds
                                                   : system_vfs->xSleep(system_vfs, microseconds);
@@ -141,6 +148,10 @@ bool may_be_sqlite_file(const std::string& path) {
   if (code == SQLITE_OK) code = file->pMethods->xRead(file, start.data(), start.size(), 0);
   if (file->pMethods != nullptr) file->pMethods->xClose(file);
   return (code == SQLITE_OK || code == SQLITE_IOERR_SHORT_READ) && !may_be_database(size, start);
+}
+
+bool is_wharf_vfs(const sqlite3_vfs* vfs) {
+  return vfs == &wharf_vfs;
 }
 
 // The first that asks is served.

@@ -13,6 +13,8 @@ bool may_be_sqlite_file(const std::string& path);
 // What comes before a Handle: makes the empty file if there is none, and fits `flags` to its rights. `file` is only scratch.
 int prepare_to_open(const char* path, sqlite3_file* file, int& flags);
 
+bool is_wharf_vfs(const sqlite3_vfs* vfs);  // and not one that wraps it
+
 }  // namespace wharf::sqlite
 
 // Registers it. SQLite finds this by the library's file name.

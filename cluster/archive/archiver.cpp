@@ -37,7 +37,7 @@ Archiver::Archiver(ArchiverOptions options)
       database_(open_existing(options_.database)),
       handle_(Database::State::engine_behind(database_).handle()),
       store_(open_store({options_.store.place, options_.store.endpoint, &handle_.files().main(),
-                         options_.store.interrupted})),
+                         options_.store.interrupted, options_.store.public_key_file})),
       streamer_(handle_, *store_, std::chrono::nanoseconds(options_.interval).count(), options_.find_yield),
       status_file_(handle_.files().main()),
       status_{.place = store_->full_name()} {
@@ -94,8 +94,8 @@ Moment Archiver::take_base_now() {
 
 // Only an archiver's start may lower the size, so of several archivers the one that asks for most has its way.
 void Archiver::keep_log() {
-  const uint64_t bytes =
-      std::max<uint64_t>(options_.log_keep_bytes.value_or(replica::usual_log_keep_bytes(handle_)), 1);
+  const uint64_t bytes = std::max<uint64_t>(
+      options_.log_keep_bytes.value_or(replica::usual_log_keep_bytes(handle_, replica::KeptFor::archive)), 1);
   if (!has_set_kept_log_ || node_settings(handle_.log().region()).keep_kib < NodeSettings::kib_for(bytes))
     replica::keep_log_of_lone(handle_, bytes);
   has_set_kept_log_ = true;
@@ -103,6 +103,7 @@ void Archiver::keep_log() {
 
 void Archiver::stream(bool insists) {
   keep_log();
+  streamer_.set_holds_log(!options_.log_keep_bytes);
   bool has_succeeded = false;
   std::optional<Error> lack_of_room;
   const ScopeExit tell([&]() noexcept {
@@ -241,7 +242,7 @@ Moment Archiver::take_base(const std::function<bool()>& interrupted, const std::
   const Base base = write_base(*store_, copy, serial, advanced(head.odometer).milliseconds, reach, meter,
                                options_.log, let_log_catch_up);
   options_.log(concat("took a base of ", cli::size_text(static_cast<double>(base.bytes)), " at ",
-                      cli::point_text(copy.last.point())));
+                      cli::point_text({copy.last.tag ^ copy.pages->nonce(), copy.last.number})));
   lock.lock();
   status_.figures.bytes_written += base.bytes;
   if (moves == moves_)
@@ -277,14 +278,32 @@ bool Archiver::attempt(Job job, const std::function<void()>& work) {
   return false;
 }
 
+// The point that a snapshot of that commit has. A head has no nonce, so the database is asked.
+Point Archiver::with_nonce(const Moment& commit) {
+  if (reported_.commit.is_same_commit(commit) && reported_.commit.point() == commit.point())
+    return reported_.point;
+  Finding found{Fate::absent};
+  unrecorded("the point is good without its nonce, and the next report asks again", [&] {
+    found = handle_.ask_history([&](const History& history) {
+      Finding own = history.find(commit.point());
+      if (own.fate == Fate::confirmed) own.point = history.with_nonce(own.point);
+      return own;
+    });
+  });
+  if (found.fate != Fate::confirmed) return commit.point();
+  reported_ = {commit, found.point};
+  return found.point;
+}
+
 void Archiver::report() {
+  const Point last = with_nonce(streamer_.head().last);
   std::unique_lock lock(mutex_);
   Status::Figures& figures = status_.figures;
   if (moves_ != 0) {
     if (head_.reach.time != 0) figures.reached = head_.reach.time;
     if (head_.reach.time == 0) figures.reached = std::max(figures.reached, head_.last.time);
     if (streamer_.caught_up_at() != 0) figures.reached = streamer_.caught_up_at();
-    figures.last = head_.last.point();
+    figures.last = last;
     status_.last_digest = head_.last.digest;
     figures.base_time = footing_.time;
   }

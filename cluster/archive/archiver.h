@@ -57,6 +57,7 @@ class Archiver {
   Moment take_base(const std::function<bool()>& interrupted, const std::function<void()>& run_round);
   void prune_old();
   bool attempt(Job job, const std::function<void()>& work);
+  Point with_nonce(const Moment& commit);
   void report();
 
   ArchiverOptions options_;
@@ -66,6 +67,10 @@ class Archiver {
   LogStreamer streamer_;
   StatusFile status_file_;
   bool has_set_kept_log_ = false;
+  struct Reported {
+    Moment commit;
+    Point point;  // with its nonce
+  } reported_;
   std::atomic<bool> is_round_wanted_ = false;
 
   std::mutex mutex_;  // for the rest

@@ -16,14 +16,17 @@ Base write_base(Store& store, const replica::Tap::Copy& copy, uint64_t serial, u
                 const ClockReading& reach, ops::Meter& meter, const Log& log,
                 const std::function<void()>& before_manifest) {
   const replica::CopySource& source = copy.pages->source();
-  const Manifest manifest{.database_id = source.database_id,
-                          .first_epoch = source.first_epoch,
-                          .position = source.position,
-                          .root_features = source.root_features,
-                          .page_bytes = source.page_bytes,
-                          .segment_bytes = source.segment_bytes,
-                          .page_count = source.page_count,
-                          .part_pages = part_segments * source.segment_bytes / source.page_bytes};
+  const tree::Nonce nonce = copy.pages->nonce();
+  const Manifest manifest{
+      .database_id = source.database_id,
+      .first_epoch = source.first_epoch,
+      .position = source.position,
+      .root_features = static_cast<uint32_t>(source.root_features | (nonce != 0 ? nonces_feature : 0)),
+      .nonce = nonce,
+      .page_bytes = source.page_bytes,
+      .segment_bytes = source.segment_bytes,
+      .page_count = source.page_count,
+      .part_pages = part_segments * source.segment_bytes / source.page_bytes};
   const Moment& last = copy.last;
   Base base{{.serial = serial,
              .commit = id_of(last),
@@ -61,8 +64,7 @@ Base write_base(Store& store, const replica::Tap::Copy& copy, uint64_t serial, u
   std::string pages;
   const auto write_parts_before = [&](uint64_t index) {
     for (; part.index < index; ++part.index) {
-      writes.add(
-          [&store, part, body = std::exchange(pages, {})] { return put_object(store, spelled(part), body); });
+      writes.add([&store, part, body = std::exchange(pages, {})] { return put_part(store, part, body); });
       pages.reserve(size_t{manifest.part_pages} * manifest.page_bytes);
       hold.renew_if_due();
     }

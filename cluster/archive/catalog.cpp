@@ -57,11 +57,27 @@ void Catalog::note_damage(bool& is_damaged, const Error& error) {
 const LogIndex* Catalog::index_of(LogObject& object) {
   if (object.is_damaged) return nullptr;
   const auto read = [&] {
-    object.index = std::make_unique<LogIndex>(LogReader(store_, object.name).index());
+    object.index = std::make_unique<LogIndex>(LogReader(store_, object.name, Depth::outline).index());
   };
   if (const std::optional<Error> error = object.index ? std::nullopt : caught(read, Errc::corrupt))
     note_damage(object.is_damaged, *error);
   return object.index.get();
+}
+
+Point Catalog::point_of(CommitId commit, uint64_t tag) {
+  tree::Nonce nonce = 0;
+  const auto look = [&] {
+    for (const Base& base : bases_) {
+      if (nonce == 0 && base.name.commit == commit && !base.is_damaged)
+        nonce = read_manifest(store_, base.name).nonce;
+    }
+    for (LogObject* log : logs_with(commit.number)) {
+      if (nonce == 0 && has(*log, commit) && index_of(*log) != nullptr)
+        nonce = log->index->nonce_of(commit.number);
+    }
+  };
+  unrecorded("a point is good without its nonce", look, Errc::corrupt, Errc::io, Errc::incompatible);
+  return {tag ^ nonce, commit.number};
 }
 
 std::vector<LogObject*> Catalog::logs_with(CommitNumber number) {

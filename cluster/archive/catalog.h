@@ -69,6 +69,9 @@ class Catalog {
   void note_damage(bool& is_damaged, const Error& error);
   const LogIndex* index_of(LogObject& object);  // null if it is damaged
 
+  // The point that the database gave that commit, to be shown. Names have only its tag, so this reads an object.
+  Point point_of(CommitId commit, uint64_t tag);
+
   std::vector<LogObject*> logs_with(CommitNumber number);  // of any history
   std::vector<LogObject*> logs_after(CommitId commit);     // the sound ones that have a child of it
   Path path_to(CommitId last);

@@ -47,6 +47,7 @@ uint64_t fill_gaps(Catalog& catalog, Handle& handle, const Head& head) {
         return true;
       });
       if (writer.empty()) break;
+      writer.add_nonces(handle);
       const Reach reach =
           writer.last().number == last.number ? Reach{last.time, last.position, last.uptime} : Reach();
       // With a new serial, a gap that is half filled would pass for the archive's latest commit.

@@ -6,6 +6,7 @@
 #include "formats/points.h"
 #include "formats/times.h"
 #include "history/tokens.h"
+#include "tree/nonces.h"
 
 namespace wharf::archive {
 namespace {
@@ -97,11 +98,12 @@ bool add_last_at(Catalog& catalog, const ClockReading& moment, std::span<const i
   return is_there;
 }
 
-std::string points_of(const Candidates& found) {
+std::string points_of(Catalog& catalog, const Candidates& found) {
   std::string points;
   for (const auto& [commit, landmark] : found)
-    points += concat(points.empty() ? "" : ", or ", cli::point_text(landmark.point), " of ",
-                     time_text(landmark.time));
+    points +=
+        concat(points.empty() ? "" : ", or ", cli::point_text(catalog.point_of(commit, landmark.point.epoch)),
+               " of ", time_text(landmark.time));
   return points;
 }
 
@@ -123,14 +125,15 @@ void check_by_uptimes(Catalog& catalog, RecordTime time, std::span<const Span> s
   fail(Errc::invalid_argument, catalog.store().place(), time_text(time),
        has_uptimes ? " is ambiguous, since a clock was set back or forward"
                    : " is from before Wharf 0.8, which could not tell whether a clock had been set",
-       "; give a point instead: ", points_of(meant),
+       "; give a point instead: ", points_of(catalog, meant),
        has_all ? "" : ". It could also mean a moment that the archive does not have");
 }
 
 Candidates named_commits(Catalog& catalog, const Goal& goal) {
   const auto number_under = [&](uint64_t tag) -> std::optional<CommitNumber> {
     if (goal.kind == Kind::token) return commit_in_token(goal.value, tag);
-    return goal.kind == Kind::number || goal.tag == tag ? std::optional(goal.value) : std::nullopt;
+    return goal.kind == Kind::number || tree::is_same_epoch(goal.tag, tag) ? std::optional(goal.value)
+                                                                           : std::nullopt;
   };
   Candidates found;
   for (LogObject& log : catalog.logs()) {
@@ -143,13 +146,20 @@ Candidates named_commits(Catalog& catalog, const Goal& goal) {
       const Moment& before = commit == index->commits.data() ? index->header.parent : commit[-1];
       fail(Errc::not_found, catalog.store().place(), "commit ", *number,
            " was made in one step with others, so the database never ended with it; the nearest are ",
-           cli::point_text(before.point()), " and ", cli::point_text(commit->point()));
+           cli::point_text(catalog.point_of(id_of(before), before.tag)), " and ",
+           cli::point_text(catalog.point_of(id_of(*commit), commit->tag)));
     }
     add(found, *commit);
   }
   for (const Base& base : catalog.bases()) {
     if (number_under(base.name.tag) == base.name.commit.number) add(found, base.name.moment());
   }
+  // A machine that was rolled back with its memory gives two commits one epoch and number.
+  const auto is_other = [&](const auto& each) {
+    return catalog.point_of(each.first, each.second.point.epoch).epoch != goal.tag;
+  };
+  if (goal.kind == Kind::point && found.size() > 1 && !std::ranges::all_of(found, is_other))
+    std::erase_if(found, is_other);
   return found;
 }
 
@@ -275,7 +285,7 @@ Found find_goal(Catalog& catalog, const Goal& goal) {
   if (found.size() > 1) drop_second_names(catalog, found);
   if (goal.kind == Kind::time) check_by_uptimes(catalog, goal.value, spans, by_all_names);
   if (found.size() == 1) return {found.begin()->first, found.begin()->second};
-  const std::string points = points_of(found);
+  const std::string points = points_of(catalog, found);
   if (std::ranges::any_of(catalog.bases(), &Base::has_damaged_lineage)) {
     fail(Errc::corrupt, catalog.store().place(), "cannot tell its latest commit, since ",
          catalog.damage().back(), "; take a new base, or give a point: ", points);

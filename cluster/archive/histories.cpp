@@ -63,9 +63,9 @@ bool was_written(Catalog& catalog, Base& base) {
   bool is_stamped = false;
   const auto read = [&] {
     const Manifest manifest = read_manifest(catalog.store(), base.name);
-    const std::string pages = read_part(catalog.store(), {base.name.id, 0}, manifest);
-    is_stamped = !pages.empty() && header_of(pages).id == tree::root_page &&
-                 generation_of(manifest.position) < generation_of(header_of(pages).stamp) + ops::restore_skip;
+    const PartOutline first = check_part(catalog.store(), {base.name.id, 0}, manifest, Depth::outline);
+    is_stamped = first.id == tree::root_page &&
+                 generation_of(manifest.position) < generation_of(first.stamp) + ops::restore_skip;
   };
   if (const std::optional<Error> error = caught(read, Errc::corrupt))
     catalog.note_damage(base.is_damaged, *error);

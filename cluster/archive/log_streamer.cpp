@@ -1,5 +1,8 @@
 #include "archive/log_streamer.h"
 
+#include <exception>
+
+#include "base/scope_exit.h"
 #include "handle/standby.h"
 #include "ops/backup/backup_format.h"
 
@@ -33,29 +36,45 @@ void put_name(Store& store, const DatabaseName& name, const Handle& handle) {
   put_object(store, spelled(name), restoration ? bytes_of(*restoration) : ByteSpan());
 }
 
-}  // namespace
-
 // Of two databases that come to an empty place at once, at least one sees the other at its second look.
-DatabaseName admit(Store& store, const Handle& handle) {
+DatabaseName name_in(Store& store, const Handle& handle) {
   const uint64_t id = handle.log().region().header().database_id;
   std::vector<DatabaseName> others = names_in<DatabaseName>(store);
   const auto find = [&](uint64_t wanted) { return std::ranges::find(others, wanted, &DatabaseName::id); };
   if (const auto own = find(id); own != others.end()) return *own;
-  if (const auto origin = ops::read_origin(handle.files().main(), id);
-      origin && find(origin->database_id) != others.end()) {
-    const DatabaseName name{id, origin->database_id};
+  const std::optional<ops::Origin> origin = ops::read_origin(handle.files().main(), id);
+  const DatabaseName name{id, origin ? origin->database_id : 0};
+  // A restored copy gets a new id with each increment that it takes, so only its source shows that it is the same.
+  const auto is_kin = [&](const DatabaseName& other) {
+    return name.origin != 0 && (other.id == name.origin || other.origin == name.origin);
+  };
+  if (std::ranges::any_of(others, is_kin)) {
     put_name(store, name, handle);
     return name;
   }
   if (others.empty()) {
-    put_name(store, {id}, handle);
+    put_name(store, name, handle);
     others = names_in<DatabaseName>(store);
-    std::erase_if(others, [&](const DatabaseName& other) { return other.id == id || other.origin != 0; });
-    if (others.empty()) return {id};
-    store.remove({spelled(DatabaseName{id})});
+    const auto is_rival = [&](const DatabaseName& other) {
+      return other.id != id && !is_kin(other) && find(other.origin) == others.end();
+    };
+    if (std::ranges::none_of(others, is_rival)) return name;
+    store.remove({spelled(name)});
   }
   fail(Errc::invalid_argument, store.place(), "is the archive of another database than ", handle.path(),
        ", and was left untouched; give this one a place of its own");
+}
+
+}  // namespace
+
+// The mark names no key, or whoever may write to the place could have rows encrypted to their own.
+DatabaseName admit(Store& store, const Handle& handle) {
+  const bool is_marked = !store.list(encryption_folder).empty();
+  if (is_marked && !store.keys.to_encrypt)
+    fail(Errc::invalid_argument, store.place(), "is encrypted; give its public key with --encrypt-to");
+  const DatabaseName name = name_in(store, handle);
+  if (!is_marked && store.keys.to_encrypt) put_object(store, concat(encryption_folder, "/required"), {});
+  return name;
 }
 
 ClockReading await_all_commits(const Handle& handle) {
@@ -72,7 +91,14 @@ bool follows_another_clock(const Handle& handle) {
 }
 
 // The head is read first, so that a standby has caught up with it before it asks whether it has that commit.
+void LogStreamer::hold_log() {
+  tap_.hold_log_after(holds_log_ && has_end_ ? std::optional(head_.last.number) : std::nullopt);
+}
+
 void LogStreamer::run_round(RecordTime base_time, bool insists) {
+  const ScopeExit unless_sound([&, failures = std::uncaught_exceptions()]() noexcept {
+    if (std::uncaught_exceptions() > failures) tap_.hold_log_after(std::nullopt);
+  });
   // A head does not show that the rest is there: this archiver may have written it just after the place was emptied.
   const auto has_name = [&] {
     return !caught([&] { get_object(store_, spelled(admitted_.value())); }, Errc::corrupt);
@@ -104,6 +130,7 @@ void LogStreamer::run_round(RecordTime base_time, bool insists) {
     if (is_cut_off) throw Error(*is_cut_off);
     find_end();
   }
+  hold_log();
   if (head_.last.number >= awaited_.number || tap_.confirmed().commit < awaited_.number)
     awaited_ = {tap_.confirmed().commit, record_time_now()};
   const bool is_standby = follows_another_clock(handle_),
@@ -271,6 +298,7 @@ void LogStreamer::write_commits(Reach reach) {
       return true;
     });
     if (writer_.empty()) break;
+    writer_.add_nonces(handle_);
     const bool is_last = writer_.last().number == tap_.confirmed().commit;
     Reach its_reach = is_last ? by_writers_clock(reach, writer_.last()) : Reach();
     if (was_set_aside(writer_.last(), UINT64_MAX)) its_reach = {0, its_reach.position};
@@ -280,6 +308,7 @@ void LogStreamer::write_commits(Reach reach) {
     head_.last = writer_.last();
     if (back_at) head_.last.set_clock(*back_at);
     head_.reach = {};
+    hold_log();
   }
   if (was_set_aside(head_.last, UINT64_MAX)) {
     const ClockReading now = reach.time != 0 ? reach.clock() : read_clock(handle_.log().region());

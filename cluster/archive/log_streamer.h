@@ -40,6 +40,8 @@ class LogStreamer {
   };
   // `base_time` goes into the head. If it `insists`, it leaves nothing to another archiver or a later round.
   void run_round(RecordTime base_time, bool insists);
+  // Whether the database keeps more log than usual for as long as rounds succeed, so that a bulk load cannot outrun them.
+  void set_holds_log(bool holds) { holds_log_ = holds; }
   News take_news() { return std::exchange(news_, {}); }
 
   const Head& head() const { return head_; }
@@ -57,6 +59,7 @@ class LogStreamer {
   void find_end();
   Reach by_writers_clock(Reach reach, const Moment& last);
   bool was_set_aside(const Moment& commit, RecordTime until) const;
+  void hold_log();
   void write_commits(Reach reach);
   bool is_head_due() const;
 
@@ -65,6 +68,7 @@ class LogStreamer {
   platform::Nanos interval_;
   FindYield find_yield_;
   replica::Tap tap_{handle_};
+  bool holds_log_ = false;
   ClockNotes clock_notes_{store_};
   LogWriter writer_{handle_.log().region().page_bytes()};
   std::optional<DatabaseName> admitted_;

@@ -102,11 +102,13 @@ struct OwnHeadName {
 // It has no body. An earlier release reads it as a head, and refuses the archive for its version. Its pruning would
 // otherwise take the parts of every newer base for abandoned.
 inline constexpr OwnHeadName version_guard{};
+inline constexpr const char* encryption_folder =
+    "encryption";  // has one mark if the place takes no plain rows
 
 // A database that archives here.
 struct DatabaseName {
   uint64_t id = 0;
-  uint64_t origin = 0;  // the one that it was restored from, or 0 if it began the archive
+  uint64_t origin = 0;  // the one that it was restored from, or 0
 
   static constexpr const char* folder = "database";
 };

@@ -2,6 +2,7 @@
 
 #include <zstd.h>
 
+#include "encryption/envelope.h"
 #include "files/file_header.h"
 #include "log/delta.h"
 #include "store/root.h"
@@ -10,7 +11,8 @@ namespace wharf::archive {
 namespace {
 
 constexpr std::array<char, 8> object_magic = {'W', 'h', 'a', 'r', 'f', 'A', 'r', 'c'};
-constexpr uint32_t object_version = 2;
+constexpr uint32_t plain_version = 2;
+constexpr uint32_t encrypted_version = 3;
 constexpr int compression_level = 1;
 constexpr size_t body_bytes_max = 32 << 20;
 constexpr size_t log_bytes_wanted = 8 << 20;
@@ -18,7 +20,7 @@ constexpr size_t log_bytes_wanted = 8 << 20;
 struct ObjectHeader {
   uint64_t checksum = 0;
   std::array<char, 8> magic = object_magic;
-  uint32_t version = object_version;
+  uint32_t version = plain_version;
   uint32_t body_bytes = 0;
 };
 
@@ -27,13 +29,26 @@ struct CommitHeader {
   uint64_t digest;
   RecordTime time;
   Position position;
-  uint64_t change_bytes;
+  uint32_t change_bytes;
+  tree::Nonce nonce;
   Uptime uptime;
+};
+
+// It follows the header of an encrypted object, whose body is its outline.
+struct EncryptedSizes {
+  uint32_t packed_body_bytes;
+  uint32_t row_bytes;
+};
+
+struct EncryptedRows {
+  uint32_t bytes;  // once decrypted and decompressed
+  std::string envelope;
 };
 
 struct Object {
   uint32_t version;
   std::string body;
+  std::optional<EncryptedRows> rows{};
 };
 
 [[noreturn]] void fail_damaged(const Store& store, const std::string& name, const char* how) {
@@ -42,6 +57,67 @@ struct Object {
 
 [[noreturn]] void fail_too_new(const Store& store, const std::string& name) {
   fail(Errc::incompatible, store.place_of(name), "was written by a later release of Wharf; upgrade this one");
+}
+
+void append_compressed(Buffer& buffer, ByteSpan bytes, const std::string& place) {
+  INVARIANT(bytes.size() <= body_bytes_max);
+  const size_t start = buffer.size();
+  const MutableBytes room = buffer.extend(ZSTD_compressBound(bytes.size()));
+  const size_t size = ZSTD_compress(room.data(), room.size(), bytes.data(), bytes.size(), compression_level);
+  if (ZSTD_isError(size) != 0) fail(Errc::io, place, "cannot be compressed: ", ZSTD_getErrorName(size));
+  buffer.shrink_to(start + size);
+}
+
+std::string decompressed(const Store& store, const std::string& name, ByteSpan packed, size_t size) {
+  if (size > body_bytes_max) fail_damaged(store, name, "it is too large");
+  std::string bytes(size, '\0');
+  if (ZSTD_decompress(bytes.data(), bytes.size(), packed.data(), packed.size()) != size)
+    fail_damaged(store, name, "it cannot be decompressed");
+  return bytes;
+}
+
+EncryptedRows encrypted(const encryption::PublicKey& key, ByteSpan rows, const std::string& place) {
+  Buffer packed;
+  append_compressed(packed, rows, place);
+  EncryptedRows result{static_cast<uint32_t>(rows.size())};
+  encryption::Encryptor encryptor(key, [&](Bytes bytes) { result.envelope += bytes; });
+  encryptor.write({packed.data(), packed.size()});
+  encryptor.finish();
+  return result;
+}
+
+std::string decrypted(const Store& store, const std::string& name, const EncryptedRows& rows) {
+  if (store.keys.to_decrypt.empty())
+    fail(Errc::invalid_argument, store.place(), "is encrypted; give its private key with --decrypt-with");
+  Bytes unread = rows.envelope;
+  const ReadBytes input = [&](std::span<char> into) {
+    const size_t count = unread.copy(into.data(), into.size());
+    unread.remove_prefix(count);
+    return count;
+  };
+  encryption::Decryptor decryptor(store.keys.to_decrypt, input, store.place_of(name));
+  std::string packed;
+  packed.reserve(unread.size());
+  while (const std::optional<Bytes> chunk = decryptor.next()) packed += *chunk;
+  return decompressed(store, name, packed, rows.bytes);
+}
+
+uint64_t put_with_rows(Store& store, const std::string& name, ByteSpan body,
+                       const std::optional<EncryptedRows>& rows) {
+  Buffer object;
+  object.append(bytes_of(ObjectHeader{.version = rows ? encrypted_version : plain_version,
+                                      .body_bytes = static_cast<uint32_t>(body.size())}));
+  if (rows) object.extend(sizeof(EncryptedSizes));
+  const size_t start = object.size();
+  append_compressed(object, body, store.place_of(name));
+  if (rows) {
+    wharf::store(object.data() + sizeof(ObjectHeader),
+                 EncryptedSizes{static_cast<uint32_t>(object.size() - start), rows->bytes});
+    object.append(rows->envelope);
+  }
+  seal(object.span(), checksum(name));
+  store.put(name, object.span());
+  return object.size();
 }
 
 Object get_with_version(Store& store, const std::string& name) {
@@ -56,13 +132,17 @@ Object get_with_version(Store& store, const std::string& name) {
   if (!is_whole()) fail_damaged(store, name, "it fails its checksum");
   const auto header = load<ObjectHeader>(object->data());
   if (header.magic != object_magic) fail_damaged(store, name, "it is no object of an archive");
-  if (header.version == 0 || header.version > object_version) fail_too_new(store, name);
-  if (header.body_bytes > body_bytes_max) fail_damaged(store, name, "it is too large");
-  std::string body(header.body_bytes, '\0');
-  const ByteSpan packed = ByteSpan(*object).subspan(sizeof header);
-  if (ZSTD_decompress(body.data(), body.size(), packed.data(), packed.size()) != body.size())
-    fail_damaged(store, name, "it cannot be decompressed");
-  return {header.version, std::move(body)};
+  if (header.version == 0 || header.version > encrypted_version) fail_too_new(store, name);
+  ByteSpan rest = ByteSpan(*object).subspan(sizeof header);
+  if (header.version != encrypted_version)
+    return {header.version, decompressed(store, name, rest, header.body_bytes)};
+  if (rest.size() < sizeof(EncryptedSizes)) fail_damaged(store, name, "it has the wrong size");
+  const auto sizes = load<EncryptedSizes>(rest.data());
+  rest = rest.subspan(sizeof sizes);
+  if (rest.size() < sizes.packed_body_bytes) fail_damaged(store, name, "it has the wrong size");
+  std::string body = decompressed(store, name, rest.first(sizes.packed_body_bytes), header.body_bytes);
+  object->erase(0, sizeof header + sizeof sizes + sizes.packed_body_bytes);
+  return {header.version, std::move(body), EncryptedRows{sizes.row_bytes, std::move(*object)}};
 }
 
 template <class Body>
@@ -101,7 +181,7 @@ class Upgrade {
 };
 
 Head get_head(Store& store, const std::string& name) {
-  const auto [version, body] = get_with_version(store, name);
+  const auto [version, body, rows] = get_with_version(store, name);
   if (version != 1) return whole<Head>(store, name, body);
   Upgrade upgrade(body);
   upgrade.copy(offsetof(Head, last));
@@ -112,15 +192,34 @@ Head get_head(Store& store, const std::string& name) {
   return whole<Head>(store, name, upgrade.finish());
 }
 
-std::string get_log(Store& store, const LogName& name) {
-  auto [version, body] = get_with_version(store, spelled(name));
-  if (version != 1) return std::move(body);
-  Upgrade upgrade(body);
+Object get_log(Store& store, const LogName& name) {
+  Object log = get_with_version(store, spelled(name));
+  if (log.version != 1) return log;
+  Upgrade upgrade(log.body);
   upgrade.extend<Moment>();
   upgrade.extend<Reach>();
   upgrade.copy(sizeof(LogHeader) - offsetof(LogHeader, root_features));
   while (upgrade.has_more()) upgrade.copy(upgrade.extend<CommitHeader>().change_bytes);
-  return upgrade.finish();
+  return {plain_version, upgrade.finish()};
+}
+
+PartOutline outline_of(ByteSpan pages) {
+  return pages.empty() ? PartOutline() : PartOutline{header_of(pages).id, header_of(pages).stamp};
+}
+
+std::string pages_in(const Store& store, const PartName& name, const Manifest& manifest, Object part) {
+  std::string pages = part.rows ? decrypted(store, spelled(name), *part.rows) : std::move(part.body);
+  if (pages.size() % manifest.page_bytes != 0) fail_damaged(store, spelled(name), "it ends inside a page");
+  PageId lowest = first_user_page;
+  for (ByteSpan rest = pages; !rest.empty(); rest = rest.subspan(manifest.page_bytes)) {
+    const PageHeader header = header_of(rest);
+    if (header.id < lowest || header.id >= manifest.page_count ||
+        header.id / manifest.part_pages != name.index || header.stamp >= manifest.position ||
+        !is_intact(rest.first(manifest.page_bytes), header.id))
+      fail_damaged(store, spelled(name), "a page is out of place, or fails its checksum");
+    lowest = header.id + 1;
+  }
+  return pages;
 }
 
 bool are_sound(ByteSpan changes, size_t body_bytes) {
@@ -161,17 +260,7 @@ std::string finished(LogName name, uint64_t serial, uint64_t odometer, Reach rea
 }  // namespace
 
 uint64_t put_object(Store& store, const std::string& name, ByteSpan body) {
-  INVARIANT(body.size() <= body_bytes_max);
-  Buffer object;
-  object.append(bytes_of(ObjectHeader{.body_bytes = static_cast<uint32_t>(body.size())}));
-  const MutableBytes room = object.extend(ZSTD_compressBound(body.size()));
-  const size_t bytes = ZSTD_compress(room.data(), room.size(), body.data(), body.size(), compression_level);
-  if (ZSTD_isError(bytes) != 0)
-    fail(Errc::io, store.place_of(name), "cannot be compressed: ", ZSTD_getErrorName(bytes));
-  object.shrink_to(sizeof(ObjectHeader) + bytes);
-  seal(object.span(), checksum(name));
-  store.put(name, object.span());
-  return object.size();
+  return put_with_rows(store, name, body, std::nullopt);
 }
 
 std::string get_object(Store& store, const std::string& name) {
@@ -207,18 +296,20 @@ Manifest read_manifest(Store& store, const BaseName& name) {
 }
 
 std::string read_part(Store& store, const PartName& name, const Manifest& manifest) {
-  std::string pages = get_object(store, spelled(name));
-  if (pages.size() % manifest.page_bytes != 0) fail_damaged(store, spelled(name), "it ends inside a page");
-  PageId lowest = first_user_page;
-  for (ByteSpan rest = pages; !rest.empty(); rest = rest.subspan(manifest.page_bytes)) {
-    const PageHeader header = header_of(rest);
-    if (header.id < lowest || header.id >= manifest.page_count ||
-        header.id / manifest.part_pages != name.index || header.stamp >= manifest.position ||
-        !is_intact(rest.first(manifest.page_bytes), header.id))
-      fail_damaged(store, spelled(name), "a page is out of place, or fails its checksum");
-    lowest = header.id + 1;
-  }
-  return pages;
+  return pages_in(store, name, manifest, get_with_version(store, spelled(name)));
+}
+
+uint64_t put_part(Store& store, const PartName& name, ByteSpan pages) {
+  const std::optional<encryption::PublicKey>& key = store.keys.to_encrypt;
+  if (!key) return put_object(store, spelled(name), pages);
+  return put_with_rows(store, spelled(name), bytes_of(outline_of(pages)),
+                       encrypted(*key, pages, store.place()));
+}
+
+PartOutline check_part(Store& store, const PartName& name, const Manifest& manifest, Depth depth) {
+  Object part = get_with_version(store, spelled(name));
+  if (part.rows && depth == Depth::outline) return whole<PartOutline>(store, spelled(name), part.body);
+  return outline_of(pages_in(store, name, manifest, std::move(part)));
 }
 
 std::optional<bool> Lineage::has(Point commit) const {
@@ -244,43 +335,59 @@ const Moment* LogIndex::first_after(CommitNumber number) const {
   return found != commits.end() ? &*found : nullptr;
 }
 
+tree::Nonce LogIndex::nonce_of(CommitNumber number) const {
+  const Moment* commit = find(number);
+  return commit != nullptr ? nonces.at(commit - commits.data()) : 0;
+}
+
 const Moment* LogIndex::find(CommitNumber number) const {
   const Moment* found = first_after(number - 1);
   return found != nullptr && found->number == number ? found : nullptr;
 }
 
-LogReader::LogReader(Store& store, const LogName& name) : body_(get_log(store, name)) {
+LogReader::LogReader(Store& store, const LogName& name, Depth depth) {
+  auto [version, body, rows] = get_log(store, name);
   const auto require = [&](bool is_sound) {
     if (!is_sound)
       fail_damaged(store, spelled(name), "its commits are malformed, or are not those of its name");
   };
-  require(body_.size() > sizeof(LogHeader));
-  const LogHeader& header = index_.header = load<LogHeader>(body_.data());
+  require(body.size() > sizeof(LogHeader));
+  const LogHeader& header = index_.header = load<LogHeader>(body.data());
   if ((header.root_features & ~known_features) != 0) fail_too_new(store, spelled(name));
   require(header.page_bytes >= page_bytes_min && header.page_bytes <= page_bytes_max);
   LogName found = name_after(header.parent);
   CommitNumber number = header.parent.number;
-  for (size_t at = sizeof header; at != body_.size(); at = changes_.back().end()) {
-    require(body_.size() - at >= sizeof(CommitHeader));
-    const auto commit = load<CommitHeader>(&body_[at]);
+  size_t at = sizeof header, at_in_rows = 0;
+  size_t& changes_at = rows ? at_in_rows : at;
+  const size_t changes_end = rows ? rows->bytes : body.size();
+  while (at != body.size()) {
+    require(body.size() - at >= sizeof(CommitHeader));
+    const auto commit = load<CommitHeader>(&body[at]);
     at += sizeof commit;
-    require(commit.number > std::exchange(number, commit.number) && commit.change_bytes <= body_.size() - at);
-    changes_.push_back({at, commit.change_bytes});
-    require(are_sound(changes_of(changes_.size() - 1), header.page_bytes - sizeof(PageHeader)));
+    require(commit.number > std::exchange(number, commit.number) &&
+            commit.change_bytes <= changes_end - changes_at);
+    changes_.push_back({changes_at, commit.change_bytes});
+    changes_at += commit.change_bytes;
     index_.commits.push_back(
         {commit.number, commit.digest, name.tag, commit.time, commit.position, commit.uptime});
+    index_.nonces.push_back(commit.nonce);
     extend(found, index_.commits.back());
   }
-  require(finished(found, name.serial, name.odometer, header.reach) == spelled(name));
+  require(finished(found, name.serial, name.odometer, header.reach) == spelled(name) &&
+          changes_at == changes_end);
+  if (rows && depth == Depth::outline) return;
+  body_ = rows ? decrypted(store, spelled(name), *rows) : std::move(body);
+  for (size_t commit = 0; commit < changes_.size(); ++commit)
+    require(are_sound(changes_of(commit), header.page_bytes - sizeof(PageHeader)));
 }
 
 uint64_t put_with_reach(Store& store, const LogName& name, Reach reach, uint64_t odometer) {
-  std::string body = get_log(store, name);
+  auto [version, body, rows] = get_log(store, name);
   if (body.size() < sizeof(LogHeader)) fail_damaged(store, spelled(name), "it has the wrong size");
   auto header = load<LogHeader>(body.data());
   header.reach = {reach.time, std::max(header.reach.position, reach.position), reach.uptime};
   wharf::store(body.data(), header);
-  return put_object(store, finished(name, name.serial, odometer, header.reach), body);
+  return put_with_rows(store, finished(name, name.serial, odometer, header.reach), body, rows);
 }
 
 void move_to_reach(Store& store, const BaseName& name, Reach reach, uint64_t odometer) {
@@ -296,29 +403,62 @@ void move_to_reach(Store& store, const BaseName& name, Reach reach, uint64_t odo
 void LogWriter::begin(const Moment& parent) {
   last_ = parent_ = parent;
   name_ = name_after(parent);
+  header_offsets_.clear();
+  has_nonces_ = false;
   body_.clear();
   body_.extend(sizeof(LogHeader));
 }
 
 bool LogWriter::try_add(const Moment& commit, std::span<const ForeignEntry> entries) {
   if (!empty() && (commit.tag != last_.tag || body_.size() >= log_bytes_wanted)) return false;
-  const size_t start = body_.size();
+  const size_t start = header_offsets_.emplace_back(body_.size());
   body_.extend(sizeof(CommitHeader));
   for (const ForeignEntry& entry : entries) {
-    body_.append(bytes_of(Change{entry.page, static_cast<uint16_t>(entry.delta.size()), entry.is_whole,
-                                 restamper_.checksum_after(entry.page_checksum, entry.stamp, no_position)}));
+    body_.append(bytes_of(
+        Change{entry.page, static_cast<uint16_t>(entry.delta.size()), entry.is_whole,
+               PageChange(page_bytes_).checksum_after(entry.page_checksum, entry.stamp, no_position)}));
     body_.append(entry.delta);
   }
-  store(body_.data() + start, CommitHeader{commit.number, commit.digest, commit.time, commit.position,
-                                           body_.size() - start - sizeof(CommitHeader), commit.uptime});
+  store(body_.data() + start,
+        CommitHeader{commit.number, commit.digest, commit.time, commit.position,
+                     static_cast<uint32_t>(body_.size() - start - sizeof(CommitHeader)), 0, commit.uptime});
   extend(name_, last_ = commit);
   return true;
 }
 
+// The database forgets the oldest nonces first.
+void LogWriter::add_nonces(Handle& handle) {
+  unrecorded("a point is good without its nonce", [&] {
+    const Handle::LanePtr lane = handle.lane();
+    lane->pin(Start::durable);
+    if (lane->point().number < last_.number) return;
+    for (auto offset = header_offsets_.rbegin(); offset != header_offsets_.rend(); ++offset) {
+      auto commit = load<CommitHeader>(body_.data() + *offset);
+      const std::optional<tree::Nonce> nonce = tree::nonce_of(*lane, commit.number);
+      if (!nonce) return;
+      commit.nonce = *nonce;
+      has_nonces_ |= *nonce != 0;
+      store(body_.data() + *offset, commit);
+    }
+  });
+}
+
 uint64_t LogWriter::put(Store& store, uint64_t serial, uint64_t odometer, Reach reach,
                         uint64_t root_features) {
+  if (has_nonces_) root_features |= nonces_feature;  // so that a release that knows none says so
   wharf::store(body_.data(), LogHeader{parent_, reach, root_features, page_bytes_});
-  return put_object(store, finished(name_, serial, odometer, reach), body_.span());
+  const std::string name = finished(name_, serial, odometer, reach);
+  if (!store.keys.to_encrypt) return put_object(store, name, body_.span());
+  Buffer outline, changes;
+  outline.append(body_.span().first(sizeof(LogHeader)));
+  for (ByteSpan rest = body_.span().subspan(sizeof(LogHeader)); !rest.empty();) {
+    const auto commit = load<CommitHeader>(rest.data());
+    outline.append(bytes_of(commit));
+    changes.append(rest.subspan(sizeof commit, commit.change_bytes));
+    rest = rest.subspan(sizeof commit + commit.change_bytes);
+  }
+  return put_with_rows(store, name, outline.span(),
+                       encrypted(*store.keys.to_encrypt, changes.span(), store.place()));
 }
 
 }  // namespace wharf::archive

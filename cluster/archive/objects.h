@@ -6,12 +6,20 @@
 #include "archive/store.h"
 #include "base/page_image.h"
 #include "ops/backup/restore_target.h"
+#include "tree/nonces.h"
 
 namespace wharf::archive {
 
 // Compresses the body, and seals it to the name. It returns the object's size.
 uint64_t put_object(Store& store, const std::string& name, ByteSpan body);
 std::string get_object(Store& store, const std::string& name);
+
+// An encrypted object leaves its outline readable: all that listing, pruning and archiving need, and no row. A plain
+// object is always read whole.
+enum class Depth { outline, rows };
+inline Depth deepest_for(const Store& store) {
+  return store.keys.to_decrypt.empty() ? Depth::outline : Depth::rows;
+}
 
 // A commit was still the last that had been confirmed just before this time and this position. Either is 0 if unknown.
 struct Reach {
@@ -53,7 +61,8 @@ struct Manifest {
   uint64_t database_id = 0;
   uint64_t first_epoch = 0;
   LogPosition position{};  // above every stamp
-  uint64_t root_features = 0;
+  uint32_t root_features = 0;
+  tree::Nonce nonce = 0;  // of its commit
   uint32_t page_bytes = 0;
   uint32_t segment_bytes = 0;
   PageId page_count = 0;
@@ -65,6 +74,14 @@ struct Manifest {
 Manifest read_manifest(Store& store, const BaseName& name);
 // Its pages, end to end and in rising order. They are intact.
 std::string read_part(Store& store, const PartName& name, const Manifest& manifest);
+uint64_t put_part(Store& store, const PartName& name, ByteSpan pages);
+
+// Of its first page, or zeros if it has none.
+struct PartOutline {
+  uint64_t id = 0;
+  LogPosition stamp{};
+};
+PartOutline check_part(Store& store, const PartName& name, const Manifest& manifest, Depth depth);
 
 struct Lineage {
   std::vector<Point> epoch_ends;  // newest first
@@ -103,46 +120,50 @@ struct LogHeader {
 // What a log object has, but for the changes.
 struct LogIndex {
   LogHeader header;
-  std::vector<Moment> commits;  // at least one
+  std::vector<Moment> commits;      // at least one
+  std::vector<tree::Nonce> nonces;  // one for each, which is 0 if it has none or that was no longer known
 
   const Moment* find(CommitNumber number) const;
+  tree::Nonce nonce_of(CommitNumber number) const;
   const Moment* first_after(CommitNumber number) const;
 };
 
 class LogReader {
  public:
-  LogReader(Store& store, const LogName& name);
+  LogReader(Store& store, const LogName& name, Depth depth = Depth::rows);
 
   const LogIndex& index() const { return index_; }
-  ByteSpan changes_of(size_t commit) const {
+  ByteSpan changes_of(size_t commit) const {  // only at the depth of rows
     return ByteSpan(body_).subspan(changes_[commit].offset, changes_[commit].size);
   }
 
  private:
-  std::string body_;
+  std::string body_;  // or its decrypted changes
   LogIndex index_;
   std::vector<platform::ByteRange> changes_;
 };
 
 class LogWriter {
  public:
-  explicit LogWriter(uint32_t page_bytes) : page_bytes_(page_bytes), restamper_(page_bytes) {}
+  explicit LogWriter(uint32_t page_bytes) : page_bytes_(page_bytes) {}
 
   void begin(const Moment& parent);
   // False if the commit belongs in the next object.
   bool try_add(const Moment& commit, std::span<const ForeignEntry> entries);
   bool empty() const { return last_.number == parent_.number; }
   const Moment& last() const { return last_; }
+  void add_nonces(Handle& handle);  // to the commits that it has, as far as the database still knows them
   // Returns the object's size.
   uint64_t put(Store& store, uint64_t serial, uint64_t odometer, Reach reach, uint64_t root_features);
 
  private:
   uint32_t page_bytes_;
-  Restamper restamper_;
   Moment parent_;
   Moment last_;
   LogName name_;
   Buffer body_;
+  std::vector<size_t> header_offsets_;
+  bool has_nonces_ = false;
 };
 
 // Writes a copy of a log object that reaches further. Returns its size.

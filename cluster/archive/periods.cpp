@@ -6,8 +6,8 @@
 namespace wharf::archive {
 namespace {
 
-Landmark just_after(const Moment& commit) {
-  return {commit.point(), commit.time + 1, commit.position};
+Landmark just_after(Catalog& catalog, const Moment& commit) {
+  return {catalog.point_of(id_of(commit), commit.tag), commit.time + 1, commit.position};
 }
 
 struct Fork {
@@ -33,8 +33,9 @@ std::optional<Fork> find_fork(Catalog& catalog, const Path& path, std::span<cons
 bool restores(const Path& path, Point point) {
   const Path::Step* step = path.step_with(point.number);
   const Moment first = path.bases.front()->name.moment();
-  return point == first.point() ||
-         (point.number > first.number && step != nullptr && step->object->name.tag == point.epoch);
+  if (point.number == first.number) return tree::is_same_epoch(first.tag, point.epoch);
+  return point.number > first.number && step != nullptr &&
+         tree::is_same_epoch(step->object->name.tag, point.epoch);
 }
 
 }  // namespace
@@ -58,11 +59,11 @@ std::vector<Period> periods_in(Catalog& catalog) {
   for (const End& end : catalog.ends()) {
     Path path = catalog.path_to(end.commit);
     if (path.bases.empty()) continue;
-    Period period{just_after(path.bases.front()->name.moment()),
-                  {{end.tag, end.commit.number}, end.time, end.position}};
+    Period period{just_after(catalog, path.bases.front()->name.moment()),
+                  {catalog.point_of(end.commit, end.tag), end.time, end.position}};
     if (const std::optional<Fork> fork = find_fork(catalog, path, earlier)) {
-      period.parts_from = fork->shared.point();
-      if (fork->own.number > period.first.point.number) period.first = just_after(fork->own);
+      period.parts_from = catalog.point_of(id_of(fork->shared), fork->shared.tag);
+      if (fork->own.number > period.first.point.number) period.first = just_after(catalog, fork->own);
     } else if (!periods.empty() && period.first.point.number > periods.back().last.point.number) {
       period.follows_gap = std::ranges::none_of(
           earlier, [&](const Path& other) { return restores(other, period.first.point); });

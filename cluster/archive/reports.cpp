@@ -31,8 +31,8 @@ Json time_or_null(RecordTime time) {
   return time == 0 ? Json() : Json(time_text(time));
 }
 
-Landmark landmark_of(const Base& base) {
-  return {base.name.moment().point(), base.name.times.high};
+Landmark landmark_of(Catalog& catalog, const Base& base) {
+  return {catalog.point_of(base.name.commit, base.name.tag), base.name.times.high};
 }
 
 uint64_t log_bytes_in(Catalog& catalog) {
@@ -54,7 +54,7 @@ std::string contents_as_text(Catalog& catalog) {
   if (text.empty()) text = "restorable  nothing, until there is a whole base\n";
   for (const Base& base : catalog.bases()) {
     if (!base.is_damaged)
-      text += fmt::format("base        {}, {}\n", text_of(landmark_of(base)), size_text(base.bytes));
+      text += fmt::format("base        {}, {}\n", text_of(landmark_of(catalog, base)), size_text(base.bytes));
   }
   text +=
       fmt::format("log         {} objects, {}\n", catalog.logs().size(), size_text(log_bytes_in(catalog)));
@@ -78,7 +78,7 @@ std::string contents_as_json(Catalog& catalog) {
     if (!period.has_times()) periods.back()["from"]["time"] = periods.back()["to"]["time"] = nullptr;
   }
   for (const Base& base : catalog.bases()) {
-    if (!base.is_damaged) bases.emplace_back(json_of(landmark_of(base)))["bytes"] = base.bytes;
+    if (!base.is_damaged) bases.emplace_back(json_of(landmark_of(catalog, base)))["bytes"] = base.bytes;
   }
   return dumped({{"restorable", periods},
                  {"bases", bases},

@@ -2,6 +2,7 @@
 
 #include "archive/pipeline.h"
 #include "archive/sorted_changes.h"
+#include "history/tokens.h"
 #include "log/delta.h"
 #include "ops/backup/restore_target.h"
 #include "tree/page_use.h"
@@ -59,16 +60,21 @@ class Attempt {
                 [](const platform::File& file) { return file.status().size == 0 ? nullptr : "exists"; }),
         changes_(target_.path(), manifest_.part_pages, request.memory_bytes) {}
 
-  void run() {
+  // Returns that point with its nonce, as the new database has it.
+  Point run(const Goal& goal, Point point) {
     if (target_.old()) target_.check_replaceable(*target_.old());
     target_.begin({manifest_.page_bytes, manifest_.segment_bytes});
     gather_changes();
     const PageId page_count = write_pages();
+    FirstPages pages(target_.pages(), manifest_.page_bytes, target_.path());
+    const tree::Nonce nonce = tree::nonce_of(pages, point.number).value_or(0);
+    check_nonce(goal, point, nonce);
     // No backup of the source lies so far on, so no increment is taken to fit these pages, which are not as a backup's.
     const Position origin = number_of(manifest_.position) + number_of(start_of(ops::restore_skip));
     target_.finish(
         page_count, features_, {.database_id = manifest_.database_id, .position = origin},
         {.history_end = {LogPosition{origin}, path_.last.number}, .first_epoch = manifest_.first_epoch});
+    return {point.epoch ^ nonce, point.number};
   }
 
  private:
@@ -77,6 +83,20 @@ class Attempt {
   void advance(uint64_t bytes) {
     target_.meter().skip(bytes);
     hold_.renew_if_due();
+  }
+
+  // The archive may lack a commit's nonce, so only the pages can always tell one from its namesake in an undone time.
+  void check_nonce(const Goal& goal, Point point, tree::Nonce stored) {
+    const bool is_point = goal.kind == Goal::Kind::point;
+    if (!is_point && goal.kind != Goal::Kind::token) return;
+    const auto has = [&](tree::Nonce nonce) {
+      return is_point ? goal.tag == (point.epoch ^ nonce) : goal.value == token_of(point, nonce);
+    };
+    if (has(0) || has(stored)) return;
+    fail(
+        Errc::not_found, store_.place(), "its commit ", point.number,
+        " is another than the one that was named, so a machine was rolled back with its memory; give commit:",
+        point.number, " to restore it all the same");
   }
 
   void gather_changes() {
@@ -168,7 +188,7 @@ class Attempt {
       const PageId id = index * slots.size() + at;
       if (stamp_page(page, id, no_position) != slots[at].checksum)
         fail_to_fit(concat("page ", id, " comes out wrong"));
-      restamper_.stamp(page, header_of(page), manifest_.position);
+      restamp_page(page, header_of(page), manifest_.position);
     }
     return pages;
   }
@@ -187,7 +207,6 @@ class Attempt {
   const std::optional<platform::File> source_;
   ops::RestoreTarget target_;
   SortedChanges changes_;
-  const Restamper restamper_{manifest_.page_bytes};
   uint64_t features_ = manifest_.root_features;
 };
 
@@ -222,7 +241,7 @@ Landmark restore(Store& store, const RestoreRequest& request) {
     }
     if (path.bases.empty()) fail_unreachable(*catalog, request.goal, found);
     try {
-      Attempt(store, request, path).run();
+      found.landmark.point = Attempt(store, request, path).run(request.goal, found.landmark.point);
       for (const std::string& damage : catalog->damage()) request.log("did without " + damage);
       return found.landmark;
     } catch (const FoundDamage& damage) {

@@ -62,16 +62,6 @@ struct Reply {
   }
 };
 
-std::string url_encoded(std::string_view text, std::string_view plain = "-._~") {
-  std::string encoded;
-  for (const char letter : text) {
-    const auto byte = static_cast<unsigned char>(letter);
-    const bool is_plain = std::isalnum(byte) != 0 || plain.find(letter) != std::string_view::npos;
-    encoded += is_plain ? std::string(1, letter) : fmt::format("%{:02X}", byte);
-  }
-  return encoded;
-}
-
 std::string sha256_of(ByteSpan bytes) {
   std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
   SHA256(reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size(), digest.data());
@@ -338,14 +328,19 @@ class Bucket final : public Store {
 
   Reply send_once(const Request& request) {
     std::unique_lock lock(mutex_);
+    Credentials credentials;
+    if (const auto error = caught([&] { credentials = settings_.renew_credentials(); }, Errc::io))
+      return {.trouble = error->what()};
     if (idle_.empty()) idle_.push_back(std::make_unique<Connection>(settings_, interrupted_));
     std::unique_ptr<Connection> connection = std::move(idle_.back());
     idle_.pop_back();
-    const Credentials credentials = settings_.renew_credentials();
     lock.unlock();
     Reply reply = connection->send(request, credentials);
     lock.lock();
     idle_.push_back(std::move(connection));
+    if (settings_.role &&
+        (reply.code.find("Token") != std::string::npos || reply.code == "InvalidAccessKeyId"))
+      settings_.role->doubt();
     return reply;
   }
 
@@ -359,7 +354,7 @@ class Bucket final : public Store {
 
 std::unique_ptr<Store> open_s3(const StoreOptions& options) {
   S3Settings settings(options);
-  settings.renew_credentials();
+  if (!settings.role) settings.renew_credentials();
   return std::make_unique<Bucket>(std::move(settings), options.interrupted);
 }
 

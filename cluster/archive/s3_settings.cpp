@@ -1,5 +1,7 @@
 #include "archive/s3_settings.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <fstream>
 #include <sstream>
@@ -8,13 +10,6 @@
 
 namespace wharf::archive {
 namespace {
-
-std::string first_set(std::initializer_list<const char*> variables, const std::string& otherwise = {}) {
-  for (const char* variable : variables) {
-    if (const char* value = std::getenv(variable); value != nullptr && *value != '\0') return value;
-  }
-  return otherwise;
-}
 
 std::string trimmed(const std::string& text, const char* blanks = " \t\r") {
   const size_t begin = text.find_first_not_of(blanks);
@@ -41,6 +36,23 @@ std::string region_in(const std::string& endpoint) {
 }
 
 }  // namespace
+
+std::string first_set(std::initializer_list<const char*> variables, const std::string& otherwise) {
+  for (const char* variable : variables) {
+    if (const char* value = std::getenv(variable); value != nullptr && *value != '\0') return value;
+  }
+  return otherwise;
+}
+
+std::string url_encoded(std::string_view text, std::string_view plain) {
+  std::string encoded;
+  for (const char letter : text) {
+    const auto byte = static_cast<unsigned char>(letter);
+    const bool is_plain = std::isalnum(byte) != 0 || plain.find(letter) != std::string_view::npos;
+    encoded += is_plain ? std::string(1, letter) : fmt::format("%{:02X}", byte);
+  }
+  return encoded;
+}
 
 S3Settings::S3Settings(const StoreOptions& options)
     : place(trimmed(options.place, "/")),
@@ -72,9 +84,12 @@ S3Settings::S3Settings(const StoreOptions& options)
   require(is_made_of(region, "-_"), "has a region that is not like eu-west-1; check AWS_REGION");
   attempts = cli::parse_whole(first_set({"AWS_MAX_ATTEMPTS"}, std::to_string(attempts)), 10).value_or(0);
   require(attempts != 0, "needs AWS_MAX_ATTEMPTS to be 1 or more");
+  if (const std::string kind = first_set({"WHARF_S3_ROLE"}); !kind.empty())
+    role.emplace(kind, options.place, authority_file);
 }
 
 Credentials S3Settings::renew_credentials() {
+  if (role) return role->credentials();
   Credentials found = from_environment_;
   if (found.key_id.empty()) {
     found = {};
@@ -96,7 +111,7 @@ Credentials S3Settings::renew_credentials() {
   if (last_.key_id.empty()) {
     fail(Errc::invalid_argument, place,
          "needs credentials; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or put them under [", profile_,
-         "] in ", credentials_file_);
+         "] in ", credentials_file_, ", or set WHARF_S3_ROLE");
   }
   return last_;
 }

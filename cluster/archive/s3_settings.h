@@ -1,16 +1,13 @@
 // Where an S3 server is and how to sign for it, from the environment variables and the file that AWS's own tools read.
-// Nothing is ever looked up on the network.
 #pragma once
 
+#include "archive/s3_role.h"
 #include "archive/store.h"
 
 namespace wharf::archive {
 
-struct Credentials {
-  std::string key_id;
-  std::string secret;
-  std::string session_token;
-};
+std::string first_set(std::initializer_list<const char*> variables, const std::string& otherwise = {});
+std::string url_encoded(std::string_view text, std::string_view plain = "-._~");
 
 // These throw Errc::invalid_argument if something is lacking.
 struct S3Settings {
@@ -27,6 +24,7 @@ struct S3Settings {
   std::string region;
   std::string authority_file;
   uint64_t attempts = 10;
+  std::optional<Role> role;  // which then gives the credentials
 
  private:
   Credentials from_environment_;

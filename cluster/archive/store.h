@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "encryption/keys.h"
 #include "platform/file.h"
 
 namespace wharf::archive {
@@ -15,6 +16,11 @@ namespace wharf::archive {
 struct Listed {
   std::string name;
   uint64_t bytes = 0;
+};
+
+struct Keys {
+  std::optional<encryption::PublicKey> to_encrypt{};
+  std::vector<encryption::PrivateKey> to_decrypt{};
 };
 
 // Any thread may call it. Failures are Errors, and Errc::io is for those that may pass.
@@ -40,6 +46,8 @@ class Store {
 
   uint64_t failed_reads() const { return failed_reads_; }
 
+  Keys keys;  // for the rows in its objects. They are set before its first use
+
  protected:
   std::atomic<uint64_t> failed_reads_ = 0;
 
@@ -55,6 +63,8 @@ struct StoreOptions {
   // The database that is archived. A folder is then made if need be, and its files are no more readable than this.
   const platform::File* database = nullptr;
   std::function<bool()> interrupted = [] { return false; };
+  std::string public_key_file{};
+  std::string private_key_file{};
 };
 
 // Errc::invalid_argument if they are malformed or incomplete. It looks neither at the place nor for credentials.

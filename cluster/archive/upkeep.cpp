@@ -21,7 +21,8 @@ class Checker {
         }) {}
 
   void check(LogObject& log) {
-    add(log.is_damaged, log.bytes, [this, &log] { const LogReader reader(catalog_.store(), log.name); });
+    add(log.is_damaged, log.bytes,
+        [this, &log] { const LogReader reader(catalog_.store(), log.name, deepest_for(catalog_.store())); });
   }
 
   void check(Base& base) {
@@ -31,7 +32,7 @@ class Checker {
       return catalog_.note_damage(base.is_damaged, *error);
     for (PartName part{base.name.id, 0}; part.index < base.name.parts && !base.is_damaged; ++part.index)
       add(base.is_damaged, base.bytes / base.name.parts,
-          [=, this] { read_part(catalog_.store(), part, manifest); });
+          [=, this] { check_part(catalog_.store(), part, manifest, deepest_for(catalog_.store())); });
   }
 
   void finish() { reads_.finish(); }

@@ -50,6 +50,23 @@ CLI::Option* add_endpoint(CLI::App& app, StoreOptions& store) {
       ->type_name("URL");
 }
 
+// An empty name, as from a variable that is not set, must not pass for no key.
+CLI::Option* add_key_file(CLI::App& app, const std::string& name, std::string& file,
+                          const std::string& description) {
+  return app.add_option(name, file, description)->type_name("FILE")->check([](const std::string& text) {
+    return text.empty() ? "it is empty" : "";
+  });
+}
+
+CLI::Option* add_public_key(CLI::App& app, StoreOptions& store) {
+  return add_key_file(app, "--encrypt-to", store.public_key_file,
+                      "Encrypt the archive's rows to this public key");
+}
+
+void add_private_keys(CLI::App& app, StoreOptions& store) {
+  add_key_file(app, "--decrypt-with", store.private_key_file, "The private keys of an encrypted archive");
+}
+
 CLI::Option* add_age(CLI::App& app, const std::string& name, auto& age, const std::string& description) {
   const auto take = [&age](const std::string& text) { age = cli::parse_age(text); };
   return app.add_option_function<std::string>(name, take, description)->type_name("AGE");
@@ -58,6 +75,8 @@ CLI::Option* add_age(CLI::App& app, const std::string& name, auto& age, const st
 int list_contents(const Given& given, bool verifies) {
   const std::unique_ptr<Store> store = open_store(given.store);
   check_is_archive(*store);
+  if (verifies && deepest_for(*store) == Depth::outline && !store->list(encryption_folder).empty())
+    warn("encrypted objects are checked only by their checksums; --decrypt-with checks their pages too");
   Catalog catalog = verifies ? verify(*store, cli::ProgressBar().callback(), warn) : survey(*store);
   cli::write_out(given.json ? contents_as_json(catalog) : contents_as_text(catalog));
   if (!catalog.damage().empty()) return cli::damaged;
@@ -143,6 +162,7 @@ CLI::Option* add_archiver_options(CLI::App& app, ArchiverOptions& options) {
     return cli::parse_age(text) < std::chrono::milliseconds(10) ? "it must be 10ms or more" : "";
   };
   add_endpoint(app, options.store)->needs(place);
+  add_public_key(app, options.store)->needs(place);
   add_age(app, "--archive-every", options.interval, "How often to store the new commits. By default 1s")
       ->check(is_not_too_short)
       ->needs(place);
@@ -176,9 +196,10 @@ void add_archive_commands(CLI::App& app, int& result) {
   at_place(add("list", "Show what can be restored", false, [given, &result] {
     result = list_contents(*given, false);
   }))->add_flag("--json", given->json, "As JSON");
-  at_place(add("verify", "The same, after reading every object", false, [given, &result] {
-    result = list_contents(*given, true);
-  }))->add_flag("--json", given->json, "As JSON");
+  CLI::App* verifier = at_place(add("verify", "The same, after reading every object", false,
+                                    [given, &result] { result = list_contents(*given, true); }));
+  verifier->add_flag("--json", given->json, "As JSON");
+  add_private_keys(*verifier, given->store);
 
   CLI::App* pruner = at_place(
       add("prune", "Remove what only older moments need", false, [given] { prune_archive(*given); }));
@@ -197,7 +218,8 @@ void add_archive_commands(CLI::App& app, int& result) {
       ->check(CLI::Range(0.0, 1e9).description(""))
       ->capture_default_str();
 
-  at_place(add("base", "Store the whole database now", true, [given] { take_base(*given); }));
+  add_public_key(*at_place(add("base", "Store the whole database now", true, [given] { take_base(*given); })),
+                 given->store);
   add("forget", "After its archiver has stopped for good: have DB keep no log for it", true, [given] {
     forget_archive(*given);
   })->add_option("PLACE", given->store.place, "Only this one of its archives");
@@ -210,6 +232,7 @@ void add_restore_options(CLI::App& app) {
   app.add_option("DB", given->database, "The new database's main file")->required();
   app.add_option("--archive", given->store.place, place_help)->required()->type_name("PLACE");
   add_endpoint(app, given->store);
+  add_private_keys(app, given->store);
   app.add_option(
          "--until", given->until,
          "A time with its zone, a point, a ticket, a position, or commit:NUMBER. By default the latest")

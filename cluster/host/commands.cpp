@@ -1,5 +1,7 @@
 #include "host/commands.h"
 
+#include <fmt/ranges.h>
+
 #include <thread>
 
 #include "api/state.h"
@@ -102,6 +104,31 @@ void check_may_found(const StateDirectory& state_dir, const EtcdOptions& etcd, T
         "has ended, delete the key /wharf/" +
         id);
   client.check_takes_changes();
+}
+
+// Each relay reads etcd four times a second. A program that is started after the command should find the change made.
+std::string change_writers(const Enrolment& enrolment, const std::function<void(Record&)>& change) {
+  Names writers;
+  enrolment.client().update([&](Record& record) {
+    change(record);
+    writers = record.writers;
+  });
+  std::this_thread::sleep_for(3 * Settings().etcd_poll);
+  if (writers.empty()) return "Programs can write only on the primary.";
+  if (writers.contains(every_host)) return "Programs can write on every host.";
+  return fmt::format("Programs can write on the primary, and on {}.", fmt::join(writers, ", "));
+}
+
+Enrolment quorum_of(const Target& target) {
+  std::optional<Enrolment> enrolment = enrolment_of(target);
+  if (!enrolment) throw Refused("only the standbys of a quorum can write, and this database has no etcd");
+  return std::move(*enrolment);
+}
+
+// Whether another host leads, and nothing is left of the wish for this one. Any election uses that wish up, whoever wins.
+bool has_passed_over(const Record& record, const Name& name) {
+  return record.opened.term == record.term && record.opener != name && record.preferred.empty() &&
+         record.may_lead(name);
 }
 
 }  // namespace
@@ -255,7 +282,22 @@ std::string switch_primary(const Target& target, const Name& name) {
     return report.role == "primary" ? report.name == name
                                     : report.primary.name == name && report.primary.state != "away";
   };
-  if (await_record(target, etcd, leads)) return "'" + name + "' is the primary.";
+  // Each attempt stops the writers for a moment, so they get ever longer between two.
+  Time rest = Settings().silence;
+  Time ask_at = steady_now() + rest;
+  const auto leads_or_ask_again = [&](const Record& record) {
+    if (!has_passed_over(record, name)) {
+      ask_at = steady_now() + rest;
+    } else if (steady_now() >= ask_at) {
+      etcd.update([&](Record& newest) {
+        if (has_passed_over(newest, name)) newest.switch_to(name);
+      });
+      rest *= 2;
+      ask_at = steady_now() + rest;
+    }
+    return leads(record);
+  };
+  if (await_record(target, etcd, leads_or_ask_again)) return "'" + name + "' is the primary.";
   etcd.update([&](Record& record) {
     if (record.preferred == name) record.preferred.clear();
   });
@@ -266,6 +308,20 @@ std::string switch_primary(const Target& target, const Name& name) {
 std::string vouch(const Target& target, const Name& name) {
   etcd_of(target).update([&](Record& record) { record.vouch_for(name); });
   return "The report of '" + name + "' counts in this election.";
+}
+
+std::string allow_writes(const Target& target, const Names& names) {
+  const Enrolment enrolment = quorum_of(target);
+  const AdminAnswer answer =
+      ask_relay(StateDirectory(target.database), order::check_forwarding, target.timeout);
+  if (!answer.text)
+    fail(Errc::busy, target.database.string(), "needs a relay that answers, to learn each host's release");
+  text_of_answer(*answer.text);
+  return change_writers(enrolment, [&](Record& record) { record.allow_writes(names); });
+}
+
+std::string deny_writes(const Target& target, const Names& names) {
+  return change_writers(quorum_of(target), [&](Record& record) { record.deny_writes(names); });
 }
 
 std::string leave_cluster(const Target& target) {

@@ -9,6 +9,8 @@
 
 namespace wharf::cluster {
 
+inline constexpr double usual_lag_seconds_max = 10;
+
 struct Target {
   std::filesystem::path database;
   Time timeout = std::chrono::seconds(10);
@@ -21,6 +23,9 @@ std::string demote(const Target& target, const Name& successor);  // which may b
 std::string remove_peer(const Target& target, const Name& name);
 std::string switch_primary(const Target& target, const Name& name);
 std::string vouch(const Target& target, const Name& name);
+// For both, no name means every host.
+std::string allow_writes(const Target& target, const Names& names);
+std::string deny_writes(const Target& target, const Names& names);
 std::string leave_cluster(const Target& target);
 
 // What they share.

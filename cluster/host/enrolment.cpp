@@ -17,6 +17,9 @@ Record alone_after(const Record& old, const Enrolment& enrolment, const Point& l
   record.runs = old.runs;
   record.removed = old.removed;
   record.removed.erase(enrolment.name);
+  if (old.may_write(enrolment.name))
+    record.writers = old.writers.contains(every_host) ? old.writers : Names{enrolment.name};
+  if (old.past_writers.contains(enrolment.name)) record.past_writers = {enrolment.name};
   return record;
 }
 
@@ -50,6 +53,7 @@ std::optional<Enrolment> Enrolment::read(const StateDirectory& state_dir) {
   found.etcd.authority_file = record.etcd.authority_file;
   found.etcd.certificate_file = record.etcd.certificate_file;
   found.etcd.key_file = record.etcd.key_file;
+  found.etcd.login_file = record.etcd.login_file;
   return found;
 }
 
@@ -59,8 +63,9 @@ void Enrolment::put_in(HostRecord& record) const {
   };
   record.name = name;
   record.address = address;
-  record.etcd = {database, whole(etcd.authority_file), whole(etcd.certificate_file), whole(etcd.key_file),
-                 etcd.endpoints};
+  record.etcd = {
+      database,       whole(etcd.authority_file), whole(etcd.certificate_file), whole(etcd.key_file),
+      etcd.endpoints, whole(etcd.login_file)};
 }
 
 void reserve_record(Etcd& etcd, const Point& last) {

@@ -29,6 +29,7 @@ std::optional<Greeting> greet(const RelayOptions& options, const std::string& ad
                       .address = options.address};
   Dialer dialer;
   std::optional<Connection> connection;
+  size_t wrong_keys = 0;
   std::string failure = "it did not greet in time";
   for (Time end = steady_now() + (purpose == Purpose::promote ? promotion_wait_max : greeting_wait_max);
        steady_now() < end; std::this_thread::sleep_for(options.settings.tick())) {
@@ -36,7 +37,7 @@ std::optional<Greeting> greet(const RelayOptions& options, const std::string& ad
       if (connection) {
         if (auto theirs = connection->greet()) return theirs;
       } else if (auto socket = dialer.dial(address)) {
-        connection.emplace(tls, std::move(*socket), ours);
+        connection.emplace(tls, std::move(*socket), ours, wrong_keys);
       }
     } catch (const ReachedItself&) {
       return Greeting{.from = options.name};
@@ -47,7 +48,8 @@ std::optional<Greeting> greet(const RelayOptions& options, const std::string& ad
       end = std::min(end, steady_now() + greeting_wait_max);
       // Commits wait meanwhile, and most hosts of a new cluster are not up yet.
       if (purpose == Purpose::found_quorum) end = std::min(end, steady_now() + options.settings.heartbeat);
-      if (purpose == Purpose::find_twin && failure.starts_with(lacks_the_key))
+      if (failure.starts_with(lacks_the_key) && ++wrong_keys >= tls.keys.size() &&
+          purpose == Purpose::find_twin)
         throw Refused(failure.insert(0, address + ": "));
       connection.reset();  // the name may stand for another place too
     }

@@ -16,7 +16,10 @@ uint64_t path_checksum_of(const RealEngine& engine) {
 
 }  // namespace
 
+// A host that awaits its copy stands as if it had the term's first commits, which is all that its answer is trusted for.
 Standing LaggingHost::standing() const {
+  if (copied_term_ && !engine_.has_history() && !engine_.has_quorum())
+    return {.is_sure = true, .term = *copied_term_};
   const Point last = engine_.last();
   return {.is_open = engine_.is_open(),
           .is_sure = engine_.has_history() && !engine_.has_quorum() && HostMachine::is_sure(state_),
@@ -55,6 +58,10 @@ bool LaggingHost::is_suspended() const {
 
 bool LaggingHost::tend(const Status& status, Time now) {
   state_.status = status;
+  if (engine_.has_history()) copied_term_.reset();
+  if (!engine_.has_history() && status.role == Role::standby && !status.has_parted)
+    copied_term_ = status.followed_term;
+  if (engine_.is_installing()) return false;
   look();
   const HostActions actions = machine_.step(state_, now);
   if (actions.step_down_for) step_down_for(*actions.step_down_for);
@@ -66,6 +73,7 @@ bool LaggingHost::tend(const Status& status, Time now) {
   }
   if (now < write_at_) return actions.has_passed_roll_call;
   write_at_ = now + retry_gap;  // if one fails, as on a full disk
+  forget_failed_promotion();
   if (actions.list) commit(*actions.list);
   if (actions.list_version && !actions.list) note_version(*actions.list_version);
   if (unrecorded_yield_) record_.change([&](HostRecord& record) { record.yield = unrecorded_yield_; });
@@ -136,13 +144,34 @@ std::string LaggingHost::promote(bool accepts_loss) {
   engine_.check_may_lead();
   engine_.settle();
   look();
+  forget_failed_promotion();
   const HostList list = machine_.promote(state_, term_by_clock(), accepts_loss);
   const std::string bytes = encode(list, engine_.host_list_bytes_max());
-  if (!state_.leads) note_version(list.version());
-  reached("host.promotes");
-  std::string text = engine_.promote(list.term, bytes);
+  std::string text;
+  const bool was_sure = HostMachine::is_sure(state_);
+  try {
+    if (!state_.leads) note_version(list.version());
+    reached("host.promotes");
+    text = engine_.promote(list.term, bytes);
+  } catch (const std::runtime_error&) {
+    has_failed_promotion_ = was_sure && !engine_.confirms_alone() && engine_.last().term < list.term;
+    try {
+      forget_failed_promotion();
+    } catch (const std::runtime_error& error) {
+      log_(concat("cannot record yet that the promotion has failed: ", error.what()));
+    }
+    throw;
+  }
   note_own_change(list);
   return text;
+}
+
+// No commit was ordered, so the files are as new as they were. While its version is noted, they look as if they had been put back.
+void LaggingHost::forget_failed_promotion() {
+  if (!has_failed_promotion_) return;
+  is_marked_ = false;  // some of the marks may have been written
+  note_version(hosts().version());
+  has_failed_promotion_ = false;
 }
 
 // The commit that names the successor comes after the writers have stopped. So a host that has it has all the others.

@@ -52,6 +52,7 @@ class LaggingHost final : public RollCallHost {
   void commit(const HostList& list);
   void note_own_change(const HostList& list);
   void note_version(uint64_t version);
+  void forget_failed_promotion();
   void step_down_for(const Answer& rival);
 
   RealEngine& engine_;
@@ -59,6 +60,9 @@ class LaggingHost final : public RollCallHost {
   HostMachine machine_;
   CopyServer::Log log_;
   HostState state_;
+  // Of the open primary that this relay has followed since it last had a history, and so since it could have been promoted.
+  std::optional<uint64_t> copied_term_;
+  bool has_failed_promotion_ = false;  // whose version is still noted
   bool has_read_marks_ = false;
   bool is_marked_ = true;
   std::optional<HostRecord::Yield> unrecorded_yield_;

@@ -93,6 +93,8 @@ void add_etcd_options(CLI::App& app, EtcdOptions& etcd) {
   app.add_option("--etcd-key", etcd.key_file, "That certificate's key")
       ->type_name("FILE")
       ->needs(certificate);
+  app.add_option("--etcd-login", etcd.login_file, "For an etcd that has users: a file with USER:PASSWORD")
+      ->type_name("FILE");
 }
 
 std::optional<archive::YieldName> find_yield(const std::filesystem::path& database) try {
@@ -190,6 +192,9 @@ void add_relay_options(CLI::App& app) {
       ->type_name("HOST:PORT");
   app.add_option("--name", relay.name,
                  "This host's name in the cluster. By default it comes from its address");
+  app.add_option("--http", given->options.http_address,
+                 "Where to answer /ready, /writable, /primary and /metrics, for a balancer or a monitor")
+      ->type_name("HOST:PORT");
   const CLI::Option* keep = add_size(app, "--keep-log", given->log_keep_bytes,
                                      "How much log to keep for an archive or standbys that fall behind, such "
                                      "as 2GB. By default about a quarter of the "
@@ -206,7 +211,7 @@ void add_relay_options(CLI::App& app) {
       ->check(CLI::Range(0.2, 3600.0).description(""))
       ->capture_default_str();
   for (const char* name :
-       {"--listen", "--join", "--address", "--name", "--etcd", "--no-vote", "--failover-after"})
+       {"--listen", "--join", "--address", "--name", "--http", "--etcd", "--no-vote", "--failover-after"})
     app.get_option(name)->needs(key);
   app.callback([given, archives, key, keep, observes] {
     if (key->empty() && archives->empty()) throw CLI::RequiredError("--archive or --key");
@@ -274,6 +279,12 @@ class ClusterCommands {
         [this] { return vouch(target(), name_); })
         .add_option("NAME", name_, "That host's name")
         ->required();
+    add("allow-writes", "With etcd: let programs write on standbys too", [this] {
+      return allow_writes(target(), names_);
+    }).add_option("HOST", names_, "The hosts' names. By default every host, also those that join later");
+    add("deny-writes", "With etcd: take that back", [this] {
+      return deny_writes(target(), names_);
+    }).add_option("HOST", names_, "The hosts' names. By default every host");
     add("remove", "Take a host out of the cluster", [this] { return remove_peer(target(), name_); })
         .add_option("NAME", name_, "That host's name or, without etcd, its address in --join")
         ->required();
@@ -327,9 +338,10 @@ class ClusterCommands {
   std::string key_file_;
   EtcdOptions etcd_;
   Name name_;
+  Names names_;
   std::vector<std::string> program_;
   double timeout_seconds_ = 10;
-  double lag_seconds_max_ = 10;
+  double lag_seconds_max_ = usual_lag_seconds_max;
   bool accepts_loss_ = false;
   bool may_lag_ = false;
 };

@@ -77,6 +77,7 @@ HostReport Observer::report(Time now) {
   }
   if (const Record* record = relay_.record()) {
     describe_election(*record, report);
+    describe_writers(*record, status, report);
     if (status.role == Role::joining)
       report.problems.emplace_back(
           "this host must reach etcd and another member before it can lead or follow");
@@ -85,6 +86,15 @@ HostReport Observer::report(Time now) {
   for (const auto& [address, cause] : relay_.failures())
     report.problems.push_back(concat(address, ": ", cause));
   return report;
+}
+
+void Observer::describe_writers(const Record& record, const Status& status, HostReport& report) const {
+  for (const auto& [name, peer] : record.peers) {
+    if (record.may_write(name)) report.writers.push_back(printable(name));
+  }
+  report.forwards = status.forwards;
+  if (status.role == Role::standby && record.may_write(relay_.options().name) && !status.forwards)
+    report.problems.emplace_back("this host may write, but its commits do not reach the primary");
 }
 
 Condition Observer::condition(uint32_t mode, const std::string& disk_failure) const {
@@ -116,6 +126,10 @@ void Observer::list_weaknesses(const Condition& own, HostReport& report) const {
   if (report.role != "primary" && record->voters.size() < 3)
     report.problems.emplace_back("the loss of one more voter would stop commits");
   for (const auto& [name, condition] : relay_.conditions()) {
+    // Whoever may write that file can change the rows of the whole cluster.
+    if (report.role == "primary" && record->may_write(name) && (condition.mode & ~own.mode & 0022) != 0)
+      report.problems.push_back(printable(
+          concat("'", name, "' may write, and more users can write its main file than the primary's")));
     if (!record->voters.contains(name)) continue;
     for (const std::string& weakness : condition.weaknesses)
       report.problems.push_back(printable(concat("'", name, "' ", weakness)));

@@ -26,6 +26,7 @@ class Observer {
  private:
   std::optional<double> age_of_commit_after(uint64_t number, Time now) const;
   void describe_primary(const Status& status, Time now, HostReport& report) const;
+  void describe_writers(const Record& record, const Status& status, HostReport& report) const;
   void describe_standby(const Status& status, Time now, HostReport& report) const;
 
   const LaggingHost& lagging_;

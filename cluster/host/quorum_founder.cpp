@@ -5,11 +5,6 @@ namespace {
 
 constexpr Time ask_gap = std::chrono::milliseconds(250);
 
-std::unique_ptr<Etcd> find_no_record(const EtcdOptions& options, const std::string& database) {
-  auto etcd = std::make_unique<Etcd>(options, database);
-  return etcd->find() ? nullptr : std::move(etcd);
-}
-
 }  // namespace
 
 QuorumFounder::QuorumFounder(RealEngine& engine, RelayOptions options, Duty duty)
@@ -18,19 +13,21 @@ QuorumFounder::QuorumFounder(RealEngine& engine, RelayOptions options, Duty duty
 }
 
 bool QuorumFounder::tend(bool has_passed_roll_call, Time now) try {
-  if (!answer_.valid() && now >= ask_at_)
-    answer_ = std::async(std::launch::async, find_no_record, options_.etcd, engine_.database_id());
-  if (answer_.valid() && answer_.wait_for(Time()) == std::future_status::ready) {
+  if (!asking_) asking_ = std::make_unique<Etcd>(options_.etcd, engine_.database_id());
+  if (!asking_->is_asking() && now >= ask_at_) asking_->start({});
+  if (const std::optional<EtcdAnswer> answer = asking_->take_answer()) {
     ask_at_ = now + ask_gap;
-    ready_ = answer_.get();
-    if (!ready_) return true;
+    std::swap(asking_, answered_);
+    is_ready_ = answer->is_absent;
+    if (answer->stored) return true;
+    if (!is_ready_) throw Refused(answer->failure);
     if (duty_ == Duty::vote) obstacle_.clear();
   }
-  if (!ready_ || !has_passed_roll_call) return false;
-  found(*ready_, 0);
+  if (!is_ready_ || !has_passed_roll_call) return false;
+  found(*answered_, 0);
   return true;
 } catch (const Refused& refused) {
-  ready_.reset();
+  is_ready_ = false;
   if (std::exchange(obstacle_, refused.what()) != refused.what())
     options_.log(printable("no quorum can be founded yet: " + obstacle_));
   return false;

@@ -50,7 +50,10 @@ void RealEngine::open() {
   if (has_outlived_quorum()) remove_outer_marks(location.path, &handle().files().main());
   if (replica_->has_quorum() || read_quorum_file(location.path, &handle().files().main()))
     join_quorum(database_id_);
-  if (receiver().is_whole() && replica_->is_copying()) install_copy();
+  if (!options_.installs_later && has_interrupted_installation()) {
+    receiver().install_into(*replica_);
+    receiver_.reset();
+  }
   if (receiver().next() == 0) receiver_.reset();  // making it has removed whatever an earlier copy left
   confirm_all();
   note_features();
@@ -63,6 +66,7 @@ void RealEngine::join_quorum(const std::string& database_id) {
   const char* const end = database_id.data() + database_id.size();
   if (database_id.empty() || std::from_chars(database_id.data(), end, id, 16).ptr != end)
     throw Refused("'" + database_id + "' is no database's id");
+  await_installation();
   write_quorum_file(path_, replica_ ? &handle().files().main() : nullptr, id);
   if (replica_) replica_->join_quorum();
   has_quorum_ = true;
@@ -102,6 +106,24 @@ void RealEngine::start_ringing(std::function<void()> ring, CopyServer::Log log) 
   if (!replica_) return;
   copies_.emplace(directory_, handle(), *replica_, options_.copy_bytes_per_second, ring_, log_);
   background_check_.emplace(handle(), options_.check_bytes_per_second);
+  if (has_interrupted_installation()) begin_installation();
+}
+
+void RealEngine::stop_ringing() {
+  ring_ = {};
+  forwarding_.reset();
+  copies_.reset();
+}
+
+Forwarding* RealEngine::forwarding() {
+  if (!forwarding_ && replica_ && has_quorum_ && ring_)
+    forwarding_.emplace(Database::State::engine_behind(database_.value()), *replica_, ring_);
+  return forwarding_ ? &*forwarding_ : nullptr;
+}
+
+bool RealEngine::poll_news(const std::function<bool()>& has_input) {
+  return has_quorum_ && replica_ &&
+         replica_->poll_news([&] { return has_input() || (forwarding_ && forwarding_->has_requests()); });
 }
 
 uint32_t RealEngine::await_news(uint32_t seen, Time longest) const {
@@ -110,8 +132,7 @@ uint32_t RealEngine::await_news(uint32_t seen, Time longest) const {
 
 void RealEngine::tend(const Status& status) {
   // A copy whose installation failed counts as an empty disk, and an election may be waiting for this one.
-  if (status.role == Role::electing && replica_ && replica_->is_copying() && receiver().is_whole())
-    install_copy();
+  if (status.role == Role::electing && has_interrupted_installation()) begin_installation();
   if (!has_history()) return;
   keep_log();
   note_features();
@@ -139,7 +160,8 @@ void RealEngine::note_features() {
 }
 
 void RealEngine::keep_log() {
-  const uint64_t bytes = options_.log_keep_bytes.value_or(replica::usual_log_keep_bytes(handle()));
+  const uint64_t bytes =
+      options_.log_keep_bytes.value_or(replica::usual_log_keep_bytes(handle(), replica::KeptFor::standbys));
   if (bytes != log_keep_bytes_) replica_->set_log_keep_bytes(bytes);
   log_keep_bytes_ = bytes;
 }
@@ -153,6 +175,7 @@ bool RealEngine::has_lost_database() const {
 }
 
 double RealEngine::share_received() const {
+  if (installation_) return 1;
   if (!receiver_ || receiver_->next() == 0) return 0;
   return static_cast<double>(receiver_->next()) / receiver_->source().page_count;
 }
@@ -239,13 +262,25 @@ void RealEngine::confirm_all() {
 
 // A primary that confirms alone would use the numbers of unsynced commits again after a crash.
 Point RealEngine::last() const {
+  if (installation_) return installation_->before().last;
   if (!has_history()) return {};
   return allows_writes() ? confirmed() : point_of(replica_->last());
+}
+
+uint64_t RealEngine::durable() const {
+  if (installation_) return installation_->before().durable;
+  return has_history() ? replica_->durable() : 0;
+}
+
+Point RealEngine::confirmed() const {
+  if (installation_) return installation_->before().confirmed;
+  return has_history() ? point_of(replica_->confirmed()) : Point();
 }
 
 // Commit 0 stands for rows that are in no log, and a host with no database names it too. So that needs a copy. So does the commit at
 // which a lone database became a node: a bulk load changes pages with no commit, so other files that end there may lack them.
 Point RealEngine::kept() const {
+  if (installation_) return confirmed();
   if (!has_history()) return {};
   const replica::Place kept = replica_->kept();
   if (kept.number != 0 && kept.term != 0) return point_of(kept);
@@ -258,11 +293,13 @@ Point RealEngine::kept() const {
 }
 
 Point RealEngine::lost_end() const {
+  if (installation_) return installation_->before().lost_end;
   return replica_ && !has_history() ? read_log_end(directory_, database_id_) : Point();
 }
 
 // Before a copy replaces an older history, CopyServer checks that by its tag.
 Holds RealEngine::holds(const Point& point) const {
+  if (installation_) return point.number <= last().number ? Holds::by_term : Holds::no;
   if (!has_history()) return Holds::no;
   if (point.number == 0) return Holds::by_term;
   const replica::Holds holds = replica_->holds(place_of(point));
@@ -292,6 +329,7 @@ void RealEngine::append(std::span<const Commit> commits) {
       caught([&] { replica_->append(shipped); }, Errc::corrupt, Errc::busy, Errc::no_space, Errc::io,
              Errc::interrupted, Errc::limit_exceeded);
   confirm_all();
+  if (failure && failure->code() == Errc::no_space && has_quorum_) throw LacksRoom(failure->what());
   if (failure) throw Refused(failure->what());
 }
 
@@ -315,7 +353,7 @@ Point RealEngine::begin_term(uint64_t term) {
 }
 
 void RealEngine::allow_writes(bool allowed) {
-  if (replica_) replica_->allow_writes(allowed);
+  if (replica_ && !installation_) replica_->allow_writes(allowed);
 }
 
 std::optional<CopyPart> RealEngine::read_copy(const Name& standby, const CopyWish& wish, size_t bytes_max) {
@@ -351,28 +389,19 @@ CopyWish RealEngine::copy_wish() const {
   return {{point_of(copy.source().point.place), copy.next()}, pack(copy.basis())};
 }
 
-void RealEngine::write_copy(const CopyPart& part) {
+void RealEngine::write_copy(const CopyPart& part) try {
   end_fallback();
-  if (take_part(part) && !replica_) open();
-}
-
-// Says whether it was the last, and has been installed.
-bool RealEngine::take_part(const CopyPart& part) try {
   replica::CopyReceiver& copy = receiver();
-  if (!copy.take(part.at.offset, part.bytes)) return false;
+  if (!copy.take(part.at.offset, part.bytes)) return;
   if (point_of(copy.source().point.place) != part.at.point || copy.is_whole() != part.is_last)
     fail(Errc::corrupt, "a part of the copy is damaged", "it contradicts its header");
-  if (!part.is_last) return false;
-  if (replica_) {
-    install_copy();
-    return true;
-  }
-  if (!has_quorum_) remove_marks_of_no_epoch(path_);  // an open primary of lagging standbys has sent it
-  copy.install_as(path_, has_quorum_ ? replica::Confirming::by_quorum : replica::Confirming::alone,
-                  give_rights_);
-  receiver_.reset();
-  return true;
+  if (part.is_last) begin_installation();
 } catch (const Error& error) {
+  refuse_copy(error);
+}
+
+// Call it while that error is being handled.
+void RealEngine::refuse_copy(const Error& error) {
   if (error.code() == Errc::corrupt && receiver_) refusing([&] { receiver_->discard(); });
   receiver_.reset();
   if (!replica_ && has_database_at(path_)) throw;
@@ -381,15 +410,49 @@ bool RealEngine::take_part(const CopyPart& part) try {
   throw Refused(error.what());
 }
 
-void RealEngine::install_copy() {
+bool RealEngine::has_interrupted_installation() const {
+  return replica_ && !installation_ && replica_->is_copying() && receiver().is_whole();
+}
+
+void RealEngine::begin_installation() {
+  replica::CopyReceiver& copy = receiver_.value();
+  const Installation::Log before{last(), durable(), confirmed(), lost_end()};
+  if (!replica_) {
+    const auto confirming = has_quorum_ ? replica::Confirming::by_quorum : replica::Confirming::alone;
+    if (!has_quorum_) remove_marks_of_no_epoch(path_);  // an open primary of lagging standbys has sent it
+    installation_.emplace(before, [this, &copy, confirming, give_rights = rights_to_give_()] {
+      copy.install_as(path_, confirming, give_rights);
+    });
+    return;
+  }
   if (copies_) copies_->forget_landmarks();
-  if (has_quorum() && has_history()) note_log_end(directory_, database_id_, last());
-  receiver().install_into(replica_.value());
+  installation_.emplace(before, [this, &copy, before, notes_end = has_quorum_ && has_history()] {
+    if (notes_end) note_log_end(directory_, database_id_, before.last);
+    copy.install_into(replica_.value());
+  });
+}
+
+bool RealEngine::end_installation() {
+  if (!installation_ || !installation_->has_ended()) return false;
+  await_installation();
+  return true;
+}
+
+void RealEngine::await_installation() {
+  if (!installation_) return;
+  const std::exception_ptr failure = installation_->join();
+  installation_.reset();
+  try {
+    if (failure) std::rethrow_exception(failure);
+  } catch (const Error& error) {
+    refuse_copy(error);
+  }
   receiver_.reset();
+  if (!replica_) open();
 }
 
 void RealEngine::release_reads(uint64_t read_index) {
-  if (replica_) replica_->release_reads(read_index);
+  if (replica_ && !installation_) replica_->release_reads(read_index);
 }
 
 }  // namespace wharf::cluster

@@ -3,6 +3,8 @@
 
 #include "host/background_check.h"
 #include "host/copy_server.h"
+#include "host/installation.h"
+#include "host/real_forwarding.h"
 #include "replica/copy_receiver.h"
 #include "wharf/wharf.h"
 
@@ -10,11 +12,13 @@ namespace wharf::cluster {
 
 struct EngineOptions {
   bool sets_log_keep = false;              // or else the database goes on keeping as much as it did
-  std::optional<uint64_t> log_keep_bytes;  // by default a quarter of the database, from 256 MiB to 8 GiB
+  std::optional<uint64_t> log_keep_bytes;  // by default a quarter of the database, up to 8 GiB
   uint64_t copy_bytes_per_second = 0;      // 0 is no limit
   uint64_t check_bytes_per_second = 0;     // see BackgroundCheck
   Options handle;                          // for the database
   bool is_fallback = false;                // see Replica
+  bool installs_later =
+      false;  // an interrupted installation goes on from `start_ringing`, and not at the open
 };
 
 // An Error that a peer's message meets becomes Refused, so that the link is closed and the work tried again.
@@ -23,18 +27,17 @@ class RealEngine final : public Engine {
   // `directory` is the relay's, and the caller has locked it. If the database exists, it becomes a member of a cluster.
   RealEngine(std::string path, std::string directory, EngineOptions options = {});
 
-  // A thread calls `ring` whenever a part of a copy is ready, from now until `stop_ringing`.
+  // A thread calls `ring` whenever a part of a copy or a verdict is ready, from now until `stop_ringing`.
   void start_ringing(std::function<void()> ring, CopyServer::Log log);
-  void stop_ringing() { copies_.reset(); }
+  void stop_ringing();
   // It is called by `end_fallback`, and each time before the database takes anything from another host.
   void end_fallback_by(std::function<void()> call) { end_fallback_ = std::move(call); }
-  void give_rights_by(replica::GiveRights call) { give_rights_ = std::move(call); }
+  // It is called as a first copy's installation begins, and what it returns is called on that thread.
+  void give_rights_by(std::function<replica::GiveRights()> call) { rights_to_give_ = std::move(call); }
   // As Replica::await_news. Any thread may call it, once there is a database.
   uint32_t await_news(uint32_t seen, Time longest) const;
   // As Replica::poll_news, where commits wait for this host.
-  bool poll_news(const std::function<bool()>& has_input) {
-    return has_quorum_ && replica_ && replica_->poll_news(has_input);
-  }
+  bool poll_news(const std::function<bool()>& has_input);
   // Call it about once a second. Throws Error or Refused.
   void tend(const Status& status);
   void note_primary(const std::string& address, uint64_t confirmed_there);
@@ -46,7 +49,9 @@ class RealEngine final : public Engine {
 
   bool has_quorum() const { return has_quorum_; }
   bool has_database() const { return replica_.has_value(); }
-  bool has_history() const { return replica_ && !replica_->is_copying(); }  // half of a copy is none
+  // Half of a copy is none, and nor is a log that an installation may be replacing.
+  bool has_history() const { return replica_ && !installation_ && !replica_->is_copying(); }
+  void await_installation();  // if there is one. Throws as end_installation
   Handle& handle() const;
   bool has_lost_database() const;                                  // since its file was moved or deleted
   const std::string& database_id() const { return database_id_; }  // empty if it has none
@@ -78,8 +83,8 @@ class RealEngine final : public Engine {
   void commit_host_list(std::string_view bytes);
 
   Point last() const override;
-  uint64_t durable() const override { return has_history() ? replica_->durable() : 0; }
-  Point confirmed() const override { return has_history() ? point_of(replica_->confirmed()) : Point(); }
+  uint64_t durable() const override;
+  Point confirmed() const override;
   Point kept() const override;
   Point lost_end() const override;
   Holds holds(const Point& point) const override;
@@ -100,12 +105,15 @@ class RealEngine final : public Engine {
   void abandon_copy(const Name& standby) override;
   CopyWish copy_wish() const override;
   void write_copy(const CopyPart& part) override;
+  bool is_installing() const override { return installation_.has_value(); }
+  bool end_installation() override;
   std::vector<PageId> take_damage_report() override {
     return background_check_ ? background_check_->take_report() : std::vector<PageId>();
   }
   void resend_pages(std::span<const PageId> pages) override { background_check_.value().resend(pages); }
   uint64_t read_index() const override { return replica_ ? replica_->read_index() : 0; }
   void release_reads(uint64_t read_index) override;
+  Forwarding* forwarding() override;
 
  private:
   void open();
@@ -114,8 +122,9 @@ class RealEngine final : public Engine {
   void keep_log();
   void renew_term_if_due();
   replica::CopyReceiver& receiver() const;
-  bool take_part(const CopyPart& part);
-  void install_copy();
+  bool has_interrupted_installation() const;
+  void begin_installation();
+  [[noreturn]] void refuse_copy(const Error& error);
   void confirm_all();
 
   std::string path_;
@@ -124,6 +133,7 @@ class RealEngine final : public Engine {
   std::optional<Database> database_;
   mutable std::optional<replica::Replica> replica_;
   std::optional<CopyServer> copies_;
+  std::optional<RealForwarding> forwarding_;
   std::optional<BackgroundCheck> background_check_;
   mutable std::optional<replica::CopyReceiver> receiver_;  // made when it is first needed
   mutable std::optional<Point> first_;  // the log's first commit, while the log reaches back before any term
@@ -134,9 +144,10 @@ class RealEngine final : public Engine {
   bool has_lost_link_ = false;  // as a primary, since it last began a term for that
   platform::Nanos next_renewal_ = INT64_MIN;
   std::function<void()> end_fallback_ = [] {};
-  replica::GiveRights give_rights_;
+  std::function<replica::GiveRights()> rights_to_give_ = [] { return replica::GiveRights(); };
   std::function<void()> ring_;
   CopyServer::Log log_;
+  std::optional<Installation> installation_;  // which has `replica_` and `receiver_` to itself
 };
 
 // The least that a term may be, if the operator begins it now.

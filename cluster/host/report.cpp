@@ -115,9 +115,11 @@ std::string as_text(const HostReport& report) {
   if (!report.database.empty())
     line("stored", fmt::format("epoch {}, commit {}", report.term, report.stored));
   if (!report.voters.empty()) line("voters", fmt::format("{}", fmt::join(report.voters, ", ")));
+  if (!report.writers.empty()) line("writers", fmt::format("{}", fmt::join(report.writers, ", ")));
   if (!report.primary.name.empty())
     line("primary", fmt::format("{} at {}", report.primary.name, report.primary.address));
-  if (report.role != "primary") line("state", state_text(report.primary));
+  if (report.role != "primary")
+    line("state", state_text(report.primary) + (report.forwards ? ", forwarding commits" : ""));
   for (const StandbyReport& standby : report.standbys)
     line("standby", fmt::format("{} at {}: {}", standby.name, standby.address, state_text(standby)));
   for (const std::string& problem : report.problems) line("problem", problem);
@@ -134,6 +136,8 @@ std::string as_json(const HostReport& report) {
                   {"relay", report.relay},
                   {"quorum", report.quorum},
                   {"voters", report.voters},
+                  {"writers", report.writers},
+                  {"forwards", report.forwards},
                   {"epoch", report.term},
                   {"commit", report.commit},
                   {"stored", report.stored},
@@ -157,6 +161,8 @@ HostReport parse_report(const std::string& text) try {
                     json.value("stored", json.at("commit").get<uint64_t>())};
   if (!json.at("primary").is_null()) report.primary = parse_standby(json.at("primary"));
   for (const Json& standby : json.at("standbys")) report.standbys.push_back(parse_standby(standby));
+  report.writers = json.value("writers", std::vector<Name>());
+  report.forwards = json.value("forwards", false);
   report.problems = json.at("problems").get<std::vector<std::string>>();
   return report;
 } catch (const Json::exception&) {
@@ -166,6 +172,7 @@ HostReport parse_report(const std::string& text) try {
 std::string as_prometheus(const HostReport& report) {
   Metrics metrics;
   metrics.add_alone("primary", "1 if this host is the primary", report.role == "primary" ? 1 : 0);
+  metrics.add_alone("forwarding", "1 if this standby's commits reach the primary", report.forwards ? 1 : 0);
   metrics.add_alone("relay_up", "1 if its relay answers", report.relay == "running" ? 1 : 0);
   metrics.add_alone("problems", "How many problems `wharf cluster status` lists", report.problems.size());
   metrics.add_alone("voters", "How many hosts count in a quorum; 0 if standbys may lag",

@@ -33,6 +33,8 @@ struct HostReport {
       0;  // the last commit in its log, which is of that term. Another host may have confirmed it
   StandbyReport primary;  // a standby's: the primary's name and address, and this host's state and lag
   std::vector<StandbyReport> standbys;  // a primary's
+  std::vector<Name> writers;            // whose programs may write while they are standbys
+  bool forwards = false;                // this standby's commits reach the primary
   std::vector<std::string> problems;
 };
 

@@ -19,6 +19,7 @@ constexpr Time mark_gap = std::chrono::minutes(10);
 constexpr Time drain_max = std::chrono::seconds(5);
 constexpr Time watch_nap = std::chrono::milliseconds(100);
 constexpr Time lagging_batch_gap = std::chrono::milliseconds(1);
+constexpr Time non_voter_gap = std::chrono::microseconds(250);
 constexpr Time enrol_gap = std::chrono::milliseconds(500);
 constexpr Time command_patience = std::chrono::seconds(30);
 
@@ -70,6 +71,11 @@ std::optional<std::string> other_address(const Record& record, const RelayOption
   return listed->second.address;
 }
 
+EngineOptions for_a_loop(EngineOptions options) {
+  options.installs_later = true;
+  return options;
+}
+
 RelayOptions relay_options(const ServiceOptions& given, const RealEngine& engine) {
   RelayOptions options = options_for_database(given.relay, engine.database_id());
   options.etcd = {};
@@ -85,6 +91,7 @@ Settings settings_for(Time silence, bool has_etcd) {
           .link_timeout = has_etcd ? 2 * silence : std::chrono::seconds(5),
           .absence = 10 * silence,
           .batch_gap = has_etcd ? Time() : lagging_batch_gap,
+          .non_voter_gap = non_voter_gap,
           .message_bytes = 1 << 20,
           .window_bytes = 8 << 20};
 }
@@ -92,7 +99,7 @@ Settings settings_for(Time silence, bool has_etcd) {
 Service::Service(ServiceOptions options)
     : options_(std::move(options)),
       state_dir_(locked_state_dir(options_)),
-      engine_(state_dir_.database(), state_dir_.directory(), options_.engine),
+      engine_(state_dir_.database(), state_dir_.directory(), for_a_loop(options_.engine)),
       lagging_(engine_, state_dir_.record(),
                {options_.relay.name, options_.relay.address, options_.relay.join,
                 settings_for(options_.silence, false)},
@@ -102,14 +109,19 @@ Service::Service(ServiceOptions options)
       observer_(lagging_, engine_, relay_),
       fallback_(state_dir_.database()) {
   relay_.report_to(lagging_);
+  if (!options_.http_address.empty())
+    health_.emplace(options_.http_address, state_dir_.database(), options_.silence);
   put_up_with([&] { claim_name(); });
   put_up_with([&] { tend_rights(); });
-  engine_.give_rights_by([this](const std::string& path) { give_peers_rights(path, relay_.conditions()); });
+  engine_.give_rights_by([this] {
+    return [peers = relay_.conditions()](const std::string& path) { give_peers_rights(path, peers); };
+  });
   engine_.end_fallback_by([this] { fallback_.end(); });
   EtcdOptions& etcd = options_.relay.etcd;
   const std::optional<Enrolment> saved = Enrolment::read(state_dir_);
   if (saved && etcd.endpoints.empty()) etcd.endpoints = saved->etcd.endpoints;
   if (saved && etcd.authority_file.empty()) etcd.authority_file = saved->etcd.authority_file;
+  if (saved && etcd.login_file.empty()) etcd.login_file = saved->etcd.login_file;
   if (saved && etcd.certificate_file.empty()) {
     etcd.certificate_file = saved->etcd.certificate_file;
     etcd.key_file = saved->etcd.key_file;
@@ -174,6 +186,29 @@ void Service::enrol_if_due(Time now) {
   last_trouble_.clear();
 }
 
+// Programs of release 0.8 cannot read a ticket that has a nonce (commit/nonce_source.h).
+void Service::tend_nonces() {
+  if (!engine_.has_database()) return;
+  platform::Atomic<uint32_t>& may_draw = engine_.handle().log().region()->history.may_draw_nonces;
+  if (may_draw.load() != 0) return;
+  const auto is_no_obstacle = [&](const ListedHost& host) {
+    return host.is_lost() || host.name == options_.relay.name || relay_.has_link_to_newer_than_0_8(host.name);
+  };
+  const bool are_all_new =
+      engine_.has_quorum()
+          ? relay_.record() != nullptr && !relay_.record()->peers.empty() &&
+                relay_.peers_that_may_not_forward().empty()
+          : lagging_.hosts().is_stored() && std::ranges::all_of(lagging_.hosts().hosts, is_no_obstacle);
+  if (are_all_new) may_draw.store(1);
+}
+
+void Service::notice_refusals() {
+  if (!engine_.has_database()) return;
+  const uint64_t count = engine_.handle().log().region()->node.quorum_refusals.get();
+  if (std::exchange(refusals_, count).value_or(count) != count)
+    throw Refused("commits have been refused, since too few voters have room; free some on their disks");
+}
+
 void Service::tend_lagging(Time now) {
   if (enrolment_) return;
   bool has_passed_roll_call = false;
@@ -227,11 +262,17 @@ void Service::tend_marks(Time now) {
 
 void Service::mark_term_once() {
   const Record* record = relay_.record();
-  if (has_marked_term_ || record == nullptr || record->opener.empty() ||
+  if (has_marked_term_ || engine_.is_installing() || record == nullptr || record->opener.empty() ||
       !record->peers.contains(options_.relay.name) || engine_.confirmed().term != record->opened.term)
     return;
   has_marked_term_ = true;
   engine_.mark_term();
+}
+
+// Only then do other hosts' commits wait for this one.
+bool Service::votes() const {
+  const Record* record = relay_.record();
+  return record != nullptr && record->voters.contains(options_.relay.name);
 }
 
 void Service::run() {
@@ -246,14 +287,17 @@ void Service::run() {
       put_up_with([&] { tend_rights(); });
       watcher = std::jthread(std::bind_front(&Service::watch, this));
     }
-    relay_.turn(&lock, [this](const auto& has_input) { return engine_.poll_news(has_input); });
+    relay_.turn(&lock, [this](const auto& has_input) { return votes() && engine_.poll_news(has_input); });
     if (failure_) std::rethrow_exception(failure_);
     const Time now = steady_now();
     if (now < look_at) continue;
     look_at = now + Settings().tick() / 2;
     put_up_with([&] { tend_lagging(now); });
+    put_up_with([&] { tend_nonces(); });
     put_up_with([&] { observer_.look(now); });
+    if (health_ && engine_.has_database()) health_->note(engine_.handle(), relay_.node().status().forwards);
     put_up_with([&] { tend_capacity(engine_, relay_); });
+    put_up_with([&] { notice_refusals(); });
     put_up_with([&] { relay_.share(observer_.condition(mode_, probe_.failure())); });
     put_up_with([&] { admin_socket_.serve(std::bind_front(&Service::answer, this), now); });
     put_up_with([&] { enrol_if_due(now); });
@@ -357,6 +401,10 @@ std::string Service::answer(const std::string& request, bool is_trusted) try {
   if (verb != order::demote && relay_.meets_other_version())
     throw Refused("a host of another release is still there, and may be the primary; upgrade it first");
   if (request == order::peers) return order::done + describe_peers(relay_);
+  if (request == order::check_forwarding) {
+    check_forwarding();
+    return {order::done};
+  }
   if (request == order::step_aside) {
     options_.relay.log("the relay steps aside while `wharf cluster promote` gives the database a new id");
     failure_ = std::make_exception_ptr(StepsAside());
@@ -377,6 +425,17 @@ std::string Service::answer(const std::string& request, bool is_trusted) try {
   return order::refused + std::string(error.what());
 }
 
+void Service::check_forwarding() const {
+  if (relay_.record() == nullptr || !relay_.record()->peers.contains(options_.relay.name))
+    throw Refused("etcd has not listed this host; see `wharf cluster status`");
+  for (const Name& name : relay_.peers_that_may_not_forward()) {
+    throw Refused(relay_.listens_to(name)
+                      ? "'" + name + "' has a release before 0.9; upgrade it first"
+                      : "'" + name +
+                            "' does not answer, so its release is not known; start or remove it first");
+  }
+}
+
 // A switch may have been called off while this host was away, and its files would not show that.
 void Service::await_predecessor() {
   const Time since = steady_now();
@@ -393,6 +452,7 @@ void Service::await_predecessor() {
 }
 
 std::string Service::promote(bool accepts_loss) {
+  while (engine_.is_installing()) relay_.turn();
   const Status status = relay_.node().status();
   if (accepts_loss && !lagging_.is_successor() && status.role == Role::standby &&
       steady_now() - status.heard_at < options_.silence)

@@ -5,6 +5,7 @@
 #include "host/disk_probe.h"
 #include "host/enrolment.h"
 #include "host/fallback_process.h"
+#include "host/health.h"
 #include "host/lagging_host.h"
 #include "host/observer.h"
 #include "host/quorum_founder.h"
@@ -15,6 +16,7 @@ struct ServiceOptions {
   std::filesystem::path database;
   RelayOptions relay;  // but for its settings, and what the database says
   EngineOptions engine;
+  std::string http_address;  // if it is to answer as in host/health.h
   Duty duty = Duty::vote;
   Time silence = Settings().silence;
 };
@@ -36,15 +38,19 @@ class Service {
   void watch(const std::stop_token& stop);
   void take_up_etcd(const std::vector<std::string>& endpoints, const std::string& database);
   void enrol_if_due(Time now);
+  void tend_nonces();
+  void notice_refusals();
   void tend_lagging(Time now);
   void join_a_rivals_quorum();
   void claim_name();
   void tend_rights();
   bool unmark_if_removed();
   void mark_term_once();
+  bool votes() const;
   void tend_marks(Time now);
   std::string answer(const std::string& request, bool is_trusted);
   HostReport report();
+  void check_forwarding() const;
   std::string promote(bool accepts_loss);
   void await_predecessor();
   std::string demote(const Name& successor);
@@ -59,6 +65,7 @@ class Service {
   AdminSocket admin_socket_;
   Observer observer_;
   FallbackProcess fallback_;
+  std::optional<Health> health_;
   DiskProbe probe_{state_dir_};
   std::optional<QuorumFounder> founder_;  // if the relay was given etcd, until the host is in a quorum
   uint32_t mode_ = 0;                     // as in Condition
@@ -67,6 +74,7 @@ class Service {
   bool has_claimed_name_ = false;
   Time enrol_at_{};
   bool has_forked_elsewhere_ = false;  // as etcd says
+  std::optional<uint64_t> refusals_;   // as in NodeState
   Time mark_at_{};
   bool has_marked_term_ = false;
   std::string last_trouble_;
@@ -82,6 +90,7 @@ inline constexpr const char* step_aside = "step-aside";
 inline constexpr const char* take_over = "take-over";  // a promotion that must lose nothing
 inline constexpr const char* demote = "demote";        // with a space and the successor, if there is one
 inline constexpr const char* remove = "remove";        // with a space and the host
+inline constexpr const char* check_forwarding = "check-forwarding";  // refused unless every host can
 // An answer starts with one of these.
 inline constexpr char done = '+';
 inline constexpr char refused = '-';

@@ -8,9 +8,9 @@ constexpr size_t flush_bytes_max = 2 * tls_record_bytes;
 
 }  // namespace
 
-Connection::Connection(const TlsContext& tls, Descriptor socket, Greeting greeting)
+Connection::Connection(const TlsContext& tls, Descriptor socket, Greeting greeting, size_t attempt)
     : stream_(tls, std::move(socket),
-              greeting.to.empty() ? TlsStream::End::accepted : TlsStream::End::dialled),
+              greeting.to.empty() ? TlsStream::End::accepted : TlsStream::End::dialled, attempt),
       greeting_(std::move(greeting)) {
   append_frame(outgoing_, greeting_);
 }

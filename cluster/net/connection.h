@@ -8,8 +8,8 @@ namespace wharf::cluster {
 
 class Connection {
  public:
-  // The greeting names the peer if this end dialled.
-  Connection(const TlsContext& tls, Descriptor socket, Greeting greeting);
+  // The greeting names the peer if this end dialled. See TlsStream for `attempt`.
+  Connection(const TlsContext& tls, Descriptor socket, Greeting greeting, size_t attempt = 0);
 
   // Carries the handshake forward, and gives the peer's greeting once that has been accepted.
   std::optional<Greeting> greet();

@@ -2,6 +2,7 @@
 
 #include <openssl/evp.h>
 
+#include <fstream>
 #include <nlohmann/json.hpp>
 
 #include "net/record_json.h"
@@ -13,6 +14,7 @@ using Json = nlohmann::json;
 
 constexpr size_t reply_bytes_max = 1 << 20;
 constexpr size_t quoted_bytes_max = 200;
+constexpr std::string_view token_header = "Authorization: ";
 constexpr std::chrono::milliseconds repeat_gap{100};
 constexpr std::chrono::seconds straggler_wait{1};
 constexpr std::chrono::seconds survey_gap{5};
@@ -92,6 +94,28 @@ EtcdAnswer parse_answer(const Json& json, const std::string& key) {
   return {std::move(stored), responses.at(0).contains("response_put")};
 }
 
+std::optional<std::string> login_in(const std::string& file) {
+  std::string line;
+  std::getline(std::ifstream(file), line);
+  if (line.ends_with('\r')) line.pop_back();
+  const size_t colon = line.find(':');
+  if (colon == std::string::npos) return std::nullopt;
+  return Json{{"name", line.substr(0, colon)}, {"password", line.substr(colon + 1)}}.dump(
+      -1, ' ', false, Json::error_handler_t::replace);
+}
+
+std::string text_in(const std::string& reply, const char* field) {
+  const Json json = Json::parse(reply, nullptr, false);
+  return json.contains(field) && json[field].is_string() ? json[field].get<std::string>() : "";
+}
+
+// etcd has then not carried out the request.
+bool asks_for_login(const std::string& reply) {
+  return std::ranges::any_of(
+      std::array{"user name is empty", "invalid auth token", "revision of auth store is old"},
+      [&](const char* text) { return reply.find(text) != std::string::npos; });
+}
+
 size_t collect(char* bytes, size_t /*one*/, size_t size, void* reply) {
   auto& text = *static_cast<std::string*>(reply);
   if (text.size() + size > reply_bytes_max) return 0;
@@ -128,6 +152,8 @@ Etcd::Etcd(EtcdOptions options, const std::string& database)
       throw Refused("etcd's URL '" + without_password(url) + "' starts with neither http:// nor https://");
     hosts_.emplace_back(url);
   }
+  if (!options_.login_file.empty() && (login_ = login_in(options_.login_file).value_or("")).empty())
+    throw Refused(options_.login_file + " cannot be read, or has no line USER:PASSWORD for etcd");
   CURL* easy = easy_.get();
   set(easy, CURLOPT_NOSIGNAL, 1L);
   set(easy, CURLOPT_PROXY, "");  // elections must not depend on whatever proxy the environment names
@@ -147,9 +173,6 @@ Etcd::Attempt::Attempt(Etcd& etcd, Route to)
       route(std::move(to)),
       easy(curl_easy_duphandle(etcd.easy_.get()), curl_easy_cleanup) {
   if (!easy) throw std::bad_alloc();
-  const std::string& url = etcd.options_.endpoints[route.endpoint];
-  set(easy.get(), CURLOPT_URL, (url + (url.ends_with('/') ? "" : "/") + "v3/kv/txn").c_str());
-  set(easy.get(), CURLOPT_COPYPOSTFIELDS, etcd.transaction_.c_str());
   set(easy.get(), CURLOPT_WRITEDATA, &reply);
   if (!route.address.empty()) {
     rule.reset(curl_slist_append(nullptr, ("::" + route.address + ":").c_str()));
@@ -158,7 +181,40 @@ Etcd::Attempt::Attempt(Etcd& etcd, Route to)
   } else if (etcd.hosts_[route.endpoint].is_a_name()) {
     set(easy.get(), CURLOPT_RESOLVER_START_FUNCTION, refuse_look_up);
   }
+  send(etcd, !etcd.login_.empty() && !etcd.token_);
+}
+
+void Etcd::Attempt::send(Etcd& etcd, bool logs_in) {
+  is_logging_in = logs_in;
+  has_logged_in |= logs_in;
+  if (logs_in)
+    etcd.login_ = login_in(etcd.options_.login_file).value_or(etcd.login_);  // it may be half written
+  const std::string token = logs_in ? "" : etcd.token_.value_or("");
+  headers.reset(token.empty() ? nullptr
+                              : curl_slist_append(nullptr, (std::string(token_header) + token).c_str()));
+  const std::string& url = etcd.options_.endpoints[route.endpoint];
+  set(easy.get(), CURLOPT_URL,
+      (url + (url.ends_with('/') ? "" : "/") + (logs_in ? "v3/auth/authenticate" : "v3/kv/txn")).c_str());
+  set(easy.get(), CURLOPT_HTTPHEADER, headers.get());
+  set(easy.get(), CURLOPT_FRESH_CONNECT,
+      logs_in ? 1L : 0L);  // it is not repeated, and an old one may be dead
+  set(easy.get(), CURLOPT_COPYPOSTFIELDS, (logs_in ? etcd.login_ : etcd.transaction_).c_str());
+  reply.clear();
   require(curl_multi_add_handle(multi, easy.get()));
+}
+
+bool Etcd::Attempt::try_go_on(Etcd& etcd, CURLcode result) {
+  if (result != CURLE_OK || etcd.login_.empty()) return false;
+  if (is_logging_in) {
+    const std::string token = text_in(reply, "token");
+    if (token.empty() && reply.find("authentication is not enabled") == std::string::npos) return false;
+    etcd.token_ = token;
+  } else if (has_logged_in || !asks_for_login(reply)) {
+    return false;
+  }
+  require(curl_multi_remove_handle(multi, easy.get()));
+  send(etcd, !is_logging_in);
+  return true;
 }
 
 std::vector<Etcd::Route> Etcd::routes() {
@@ -207,12 +263,18 @@ void Etcd::post(std::string transaction, bool surveys, Clock::time_point awaits_
 void Etcd::repeat() {
   if (survey_) {
     for (const Route& route : survey_->routes) {
-      if (!survey_->replies.contains(route)) attempts_.emplace_back(*this, route);
+      if (!survey_->replies.contains(route)) repeat_to(route);
     }
   } else {
-    attempts_.emplace_back(*this, route_after(attempts_.back().route));
+    repeat_to(route_after(attempts_.back().route));
   }
   plan_repeat();
+}
+
+// etcd hashes every password that it is sent, even if nobody waits any more. So repeated logins would keep a slow one slow.
+void Etcd::repeat_to(const Route& route) {
+  const auto logs_in_there = [&](const Attempt& each) { return each.is_logging_in && each.route == route; };
+  if (std::ranges::none_of(attempts_, logs_in_there)) attempts_.emplace_back(*this, route);
 }
 
 // Once every member has the request, the gaps grow, to spare an etcd that is only slow.
@@ -232,6 +294,7 @@ std::optional<EtcdAnswer> Etcd::take_answer() {
   while (const CURLMsg* done = answer ? nullptr : curl_multi_info_read(multi_.get(), &count)) {
     const auto attempt =
         std::ranges::find(attempts_, done->easy_handle, [](const Attempt& each) { return each.easy.get(); });
+    if (attempt->try_go_on(*this, done->data.result)) continue;
     Reply reply = reply_to(*attempt, done->data.result);
     if (reply.answer.stored) answer_time_ = Clock::now() - attempt->sent_at;
     if (survey_) {
@@ -244,6 +307,8 @@ std::optional<EtcdAnswer> Etcd::take_answer() {
   if (survey_) answer = conclude(*survey_);
   if (answer) {
     if (!answer->stored) passage_ = {};
+    // An etcd that was rebuilt does not refuse an old token, but waits in vain to catch up with it.
+    if (!answer->stored && !answer->is_absent) token_.reset();
     attempts_.clear();
   } else if (Clock::now() >= repeat_at_) {
     repeat();
@@ -409,7 +474,7 @@ Etcd::Passage Etcd::passage_of(const Attempt& attempt) {
       curl_easy_getinfo(easy, CURLINFO_NUM_CONNECTS, &connections_made) != CURLE_OK ||
       curl_easy_header(easy, "Date", 0, CURLH_HEADER, -1, &date) != CURLHE_OK)
     return {};
-  passage.was_reused = connections_made == 0;
+  passage.was_reused = connections_made == 0 && !attempt.has_logged_in;  // the login may have made it
   passage.date = curl_getdate(date->value, nullptr);
   return passage;
 }
@@ -418,13 +483,22 @@ Etcd::Reply Etcd::reply_to(const Attempt& attempt, CURLcode result) const {
   std::string cause;
   try {
     if (result != CURLE_OK) throw Refused(curl_easy_strerror(result));
+    if (attempt.is_logging_in) {  // only etcd's own errors are quoted, since a proxy's may repeat the request
+      const std::string message = text_in(attempt.reply, "message");
+      throw Refused("the login in " + options_.login_file + " failed" +
+                    (message.starts_with("etcdserver:") ? ": " + message : ""));
+    }
+    if (login_.empty() && asks_for_login(attempt.reply)) throw Refused("it has users; give --etcd-login");
     const Json json = Json::parse(attempt.reply);
     return {parse_answer(json, key_), json.value(Json::json_pointer("/header/cluster_id"), ""),
             passage_of(attempt)};
   } catch (const Refused& refused) {
     cause = refused.what();
   } catch (const Json::exception&) {
-    cause = "it answers " + attempt.reply.substr(0, quoted_bytes_max);
+    const bool has_token = attempt.headers && attempt.reply.find(attempt.headers->data +
+                                                                 token_header.size()) != std::string::npos;
+    cause = "it answers " +
+            (has_token ? "with an error that repeats the token" : attempt.reply.substr(0, quoted_bytes_max));
   }
   return {
       {.failure = "etcd at " + without_password(options_.endpoints[attempt.route.endpoint]) + ": " + cause}};

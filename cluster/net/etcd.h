@@ -20,6 +20,7 @@ struct EtcdOptions {
   std::string certificate_file;
   std::string key_file;
   std::chrono::milliseconds timeout{8000};  // etcd allows itself 7 s
+  std::string login_file{};  // USER:PASSWORD, for an etcd that has users. It is read for each login
 };
 
 class Etcd {
@@ -78,17 +79,23 @@ class Etcd {
     Passage passage;
   };
 
-  // One sending of the request.
+  // One sending of the request, with a login before it if there is no token, or if etcd has refused the token.
   struct Attempt {
     Attempt(Etcd& etcd, Route to);
     Attempt(const Attempt&) = delete;
     Attempt& operator=(const Attempt&) = delete;
     ~Attempt() { curl_multi_remove_handle(multi, easy.get()); }
 
+    void send(Etcd& etcd, bool logs_in);
+    bool try_go_on(Etcd& etcd, CURLcode result);  // false once it has its answer
+
     CURLM* multi;
     Route route;
     Clock::time_point sent_at = Clock::now();
     std::string reply;
+    bool is_logging_in = false;
+    bool has_logged_in = false;
+    std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers{nullptr, curl_slist_free_all};
     std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> rule{nullptr, curl_slist_free_all};
     Easy easy;
   };
@@ -103,6 +110,7 @@ class Etcd {
   Route route_after(const Route& route);
   void post(std::string transaction, bool surveys, Clock::time_point awaits_look_up_until);
   void repeat();
+  void repeat_to(const Route& route);
   void plan_repeat();
   EtcdAnswer await_answer();
   EtcdAnswer ask(std::string transaction);
@@ -130,6 +138,8 @@ class Etcd {
   Clock::time_point test_room_at_;
   std::optional<Survey> survey_;  // if the request is one
   std::string transaction_;
+  std::string login_;                 // the last that its file had, as etcd takes it
+  std::optional<std::string> token_;  // empty if etcd needs none
   std::unique_ptr<CURLM, decltype(&curl_multi_cleanup)> multi_;
   Easy easy_;  // which each attempt copies
   std::list<Attempt> attempts_;

@@ -43,6 +43,11 @@ auto fields(Value& v) {
   if constexpr (Is<Value, Condition>) return std::tie(v.mode, v.disk_fails, v.weaknesses);
   if constexpr (Is<Value, Capacity>) return std::tie(v.pages);
   if constexpr (Is<Value, Ping>) return std::tie(v.beat, v.echo, v.is_busy);
+  if constexpr (Is<Value, KeyProofs>) return std::tie(v.proofs);
+  if constexpr (Is<Value, Requests>) return std::tie(v.term, v.route, v.sequence, v.packets);
+  if constexpr (Is<Value, Verdicts>)
+    return std::tie(v.route, v.sequence, v.packets, v.bytes_taken, v.has_ended, v.cause);
+  if constexpr (Is<Value, Synced>) return std::tie(v.term, v.number, v.read_index);
   if constexpr (Is<Value, WantPages>) return std::tie(v.pages);
   if constexpr (Is<Value, Refusal>) return std::tie(v.cause, v.has_parted);
 }

@@ -45,6 +45,16 @@ std::optional<Message> SharedConnection::receive() {
   return message;
 }
 
+void SharedConnection::prove_keys() {
+  const std::lock_guard lock(mutex_);
+  connection_.send(KeyProofs{connection_.stream().prove_keys()});
+}
+
+bool SharedConnection::shares_a_key() const {
+  const std::lock_guard lock(mutex_);
+  return connection_.stream().shares_a_key(peers_keys_.proofs);
+}
+
 bool SharedConnection::has_queued() const {
   const std::lock_guard lock(mutex_);
   return !queue_.empty() || failure_ != nullptr;
@@ -55,6 +65,18 @@ bool SharedConnection::take_sign_of_work() {
   const uint64_t bytes = connection_.stream().bytes_arrived();
   const bool has_heard_ping = std::exchange(has_heard_ping_, false);
   return std::exchange(bytes_seen_, bytes) != bytes && !has_heard_ping;
+}
+
+void SharedConnection::mark() {
+  const std::lock_guard lock(mutex_);
+  marked_byte_ = connection_.stream().bytes_on_machine();
+}
+
+bool SharedConnection::take_bytes_after_mark() {
+  const std::lock_guard lock(mutex_);
+  if (connection_.stream().bytes_arrived() <= marked_byte_) return false;
+  marked_byte_ = UINT64_MAX;
+  return true;
 }
 
 std::vector<Time> SharedConnection::take_round_trips() {
@@ -89,6 +111,10 @@ bool SharedConnection::stand_in(Time gap) {
 std::optional<Message> SharedConnection::read() {
   for (;;) {
     std::optional<Message> message = connection_.receive();
+    if (auto* keys = message ? std::get_if<KeyProofs>(&*message) : nullptr) {
+      peers_keys_ = std::move(*keys);
+      continue;
+    }
     const auto* theirs = message ? std::get_if<Ping>(&*message) : nullptr;
     if (theirs == nullptr) return message;
     if (theirs->echo > beat_) throw Refused("it echoes a heartbeat that was never sent");

@@ -20,11 +20,11 @@ namespace wharf::cluster {
 
 Time steady_now();
 
-// A Connection that the loop shares with that thread. It answers Pings by itself, and `receive` gives none.
+// A Connection that the loop shares with that thread. It takes Pings and KeyProofs by itself, and `receive` gives none.
 class SharedConnection {
  public:
-  SharedConnection(const TlsContext& tls, Descriptor socket, Greeting greeting)
-      : connection_(tls, std::move(socket), std::move(greeting)) {}
+  SharedConnection(const TlsContext& tls, Descriptor socket, Greeting greeting, size_t attempt = 0)
+      : connection_(tls, std::move(socket), std::move(greeting), attempt) {}
 
   // As in Connection.
   std::optional<Greeting> greet();
@@ -34,9 +34,16 @@ class SharedConnection {
   std::optional<Message> receive();
   int descriptor() const { return connection_.stream().descriptor(); }
 
+  // As in TlsStream, so that a link outlasts a change of the cluster's key, unless its peer has only the old one.
+  void prove_keys();
+  bool shares_a_key() const;
+
   bool has_queued() const;  // for `receive`, though the socket may be empty
   // Whether bytes have arrived since the last call, and no Ping among them. Those say nothing of the peer's own loop.
   bool take_sign_of_work();
+  // For Participant::note_bytes_after_mark. The second is true once for each mark.
+  void mark();
+  bool take_bytes_after_mark();
   std::vector<Time> take_round_trips();  // of Pings, oldest first
 
   // For the thread. False, with nothing done, if the loop has flushed within `gap`.
@@ -54,9 +61,11 @@ class SharedConnection {
   std::exception_ptr failure_;  // of the thread, which `receive` throws after the queue
   uint64_t beat_ = 0;
   Ping heard_;
+  KeyProofs peers_keys_;
   std::vector<Time> round_trips_;
   bool has_heard_ping_ = false;
   uint64_t bytes_seen_ = 0;
+  uint64_t marked_byte_ = UINT64_MAX;
 };
 
 class LinkKeeper {

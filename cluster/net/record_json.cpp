@@ -38,6 +38,8 @@ void for_each_field(Record& record, const auto& field) {
   field("next_voters", record.next_voters);
   field("preferred", record.preferred);
   field("removed", record.removed);
+  field("writers", record.writers);
+  field("past_writers", record.past_writers);
 }
 
 template <class Type>
@@ -55,7 +57,8 @@ void from_json(const nlohmann::json& json, Stored auto& stored) {
 namespace {
 
 // Releases before 0.8 wrote format 1, which lacks `removed` and `lost_end`. They refuse any other, and so elect nobody beside newer relays.
-constexpr int record_format = 2;
+// Format 2 lacks `writers` and `past_writers`, and is still written while there are none, so that a cluster of 0.8 can upgrade host by host.
+constexpr int record_format = 3;
 
 // Converting any other number would round it, or be undefined.
 bool admit_whole_numbers(int /*depth*/, nlohmann::json::parse_event_t /*event*/, nlohmann::json& value) {
@@ -76,6 +79,10 @@ nlohmann::json json_of(const Record& record) {
     throw Refused("the cluster's record is damaged: its election is impossible");
   nlohmann::json json = record;
   json["format"] = record_format;
+  if (!record.writers.empty() || !record.past_writers.empty()) return json;
+  json["format"] = 2;
+  json.erase("writers");
+  json.erase("past_writers");
   return json;
 }
 
@@ -90,13 +97,16 @@ std::string encode_record(const Record& record) try {
 Record decode_record(std::string_view text) try {
   auto json = nlohmann::json::parse(text, admit_whole_numbers);
   if (json.at("format") == 1) {
-    json.update({{"format", record_format}, {"removed", Names()}});
+    json.update({{"format", 2}, {"removed", Names()}});
     for (nlohmann::json& report : json.at("reports")) report["lost_end"] = Point();
   }
-  if (const int format = json.at("format"); format != record_format)
+  if (const int format = json.at("format"); format != 2 && format != record_format)
     throw Refused("the cluster's record has format " + std::to_string(format) +
                   ", which this release cannot read");
-  auto record = json.get<Record>();
+  auto whole = json;
+  whole.emplace("writers", Names());
+  whole.emplace("past_writers", Names());
+  auto record = whole.get<Record>();
   // Reading alone would pass over an unknown field, and take an unknown duty for the first.
   if (json_of(record) != json)
     throw Refused("the cluster's record is damaged: it has an unknown field or value");

@@ -3,12 +3,14 @@
 #include <sys/eventfd.h>
 
 #include <csignal>
+#include <filesystem>
 
 namespace wharf::cluster {
 namespace {
 
 constexpr int strangers_max = 64;  // connections that have not yet greeted
 constexpr Time log_repeat_gap = std::chrono::seconds(10);
+constexpr Time key_look_gap = std::chrono::seconds(1);
 constexpr Time rival_look_gap = std::chrono::seconds(1);
 // After a refusal that ends a link, as for a full disk. The peer would send its whole window again at once.
 constexpr Time shun_time = std::chrono::milliseconds(500);
@@ -87,6 +89,7 @@ void Relay::turn(std::unique_lock<std::mutex>* lock, const StayAwake& stay_awake
   wait(lock, stay_awake);
   if (const auto answer = etcd_ ? etcd_->take_answer() : std::nullopt)
     elected_.value().receive(*answer, protocol_now());
+  tend_keys();
   accept();
   dial_peers();
   for (Link& link : links_) attempt(link, [&] { read(link); });
@@ -132,6 +135,21 @@ std::map<Name, Condition> Relay::conditions() const {
     if (link.condition && !link.is_closed) found[link.peer] = *link.condition;
   }
   return found;
+}
+
+Names Relay::peers_that_may_not_forward() const {
+  Names names;
+  for (const auto& [name, peer] : elected_.value().record().peers) names.insert(name);
+  names.erase(options_.name);
+  for (const Link& link : links_) {
+    if (link.can_forward && !link.is_closed && listens_to(link.peer)) names.erase(link.peer);
+  }
+  return names;
+}
+
+bool Relay::has_link_to_newer_than_0_8(const Name& peer) const {
+  return std::ranges::any_of(
+      links_, [&](const Link& link) { return link.peer == peer && link.can_forward && !link.is_closed; });
 }
 
 void Relay::link_to_fallback(Descriptor socket) {
@@ -187,6 +205,28 @@ void Relay::wait_for(std::span<pollfd> waits, std::unique_lock<std::mutex>* lock
     refuse_with_errno("wait");
   }
   if (lock != nullptr) lock->lock();
+}
+
+// A file that is missing or half written changes nothing.
+void Relay::tend_keys() try {
+  if (steady_now() < read_keys_at_) return;
+  read_keys_at_ = steady_now() + key_look_gap;
+  for (Link& link : links_) {
+    attempt(link, [&] {
+      if (link.has_greeted && !link.connection->shares_a_key()) throw Refused(lacks_the_key);
+    });
+  }
+  std::error_code absent;
+  if (!std::filesystem::is_regular_file(options_.key_file, absent)) return;  // a pipe can be read only once
+  Keys keys = read_key_file(options_.key_file);
+  if (keys == tls_.keys) return;
+  tls_.keys = std::move(keys);
+  options_.log("keys in the key file: " + std::to_string(tls_.keys.size()));
+  for (Link& link : links_) {
+    if (link.has_greeted) attempt(link, [&] { link.connection->prove_keys(); });
+  }
+} catch (const Refused& refused) {
+  log(std::string("the relay keeps its keys: ") + refused.what());
 }
 
 void Relay::accept() try {
@@ -276,7 +316,8 @@ void Relay::add_link(Descriptor socket, const Name& peer, const std::string& add
                     .last_term = engine_.last().term};
   for (const std::string& url : options_.etcd.endpoints)
     greeting.etcd += (greeting.etcd.empty() ? "" : ",") + url;
-  const auto connection = std::make_shared<SharedConnection>(tls_, std::move(socket), greeting);
+  const auto connection = std::make_shared<SharedConnection>(tls_, std::move(socket), greeting,
+                                                             address.empty() ? 0 : failed_dials_[address]);
   keeper_.keep(connection);
   links_.push_back({connection, peer, address, !peer.empty(), steady_now(), leads_alone() && !peer.empty()});
 }
@@ -307,6 +348,7 @@ void Relay::read(Link& link) {
     }
   }
   pass_round_trips(link);
+  if (link.connection->take_bytes_after_mark()) participant_->note_bytes_after_mark(link.peer);
   if (!link.connection->take_sign_of_work()) return;
   link.heard_at = protocol_now();
   participant_->hear(link.peer, link.heard_at);
@@ -386,7 +428,9 @@ void Relay::admit(Link& link, const Greeting& theirs) {
   if (earlier != nullptr) close(*earlier);
   link.peer = theirs.from;
   link.has_greeted = true;
+  link.can_forward = Message(Verdicts()).index() < theirs.message_kinds;
   link.heard_at = steady_now();
+  link.connection->prove_keys();
   link.connection->send(condition_);
   if (capacity_) link.connection->send(*capacity_);
   failures_.erase(link.address);
@@ -395,6 +439,8 @@ void Relay::admit(Link& link, const Greeting& theirs) {
 
 void Relay::carry_out(const Output& output) {
   step_within_ = output.step_within;
+  if (Link* link = output.mark ? link_to(*output.mark) : nullptr)
+    attempt(*link, [&] { link->connection->mark(); });
   for (const auto& each : output.messages) {
     Link* link = link_to(each.first);
     if (link == nullptr) continue;
@@ -423,6 +469,8 @@ Relay::Link* Relay::link_to(const Name& peer) {
 void Relay::attempt(Link& link, const std::function<void()>& work) try {
   if (!link.is_closed) work();
 } catch (const Refused& refused) {
+  if (link.was_dialled && std::string_view(refused.what()).starts_with(lacks_the_key))
+    ++failed_dials_[link.address];
   if (dynamic_cast<const OtherVersion*>(&refused) != nullptr) met_other_version_at_ = steady_now();
   if (const auto* namesake = dynamic_cast<const Namesake*>(&refused);
       namesake != nullptr && fixed_ && host_ != nullptr)

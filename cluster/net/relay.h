@@ -70,6 +70,10 @@ class Relay {
   const std::map<Name, Capacity>& capacities() const { return capacities_; }
   bool listens_to(const Name& peer) const { return elected_ && elected_->listens_to(peer); }
 
+  // The other members that have not shown on a present link that their release can forward commits.
+  Names peers_that_may_not_forward() const;
+  bool has_link_to_newer_than_0_8(const Name& peer) const;
+
   void link_to_fallback(Descriptor socket);
   bool has_its_relay() const { return !std::ranges::all_of(links_, &Link::was_dialled); }
 
@@ -99,6 +103,7 @@ class Relay {
     bool is_ready = true;
     bool has_more = false;  // that may have been read from the socket already
     bool is_closed = false;
+    bool can_forward = false;
     std::optional<Condition> condition{};
   };
 
@@ -106,6 +111,7 @@ class Relay {
 
   void wait(std::unique_lock<std::mutex>* lock, const StayAwake& stay_awake);
   void wait_for(std::span<pollfd> waits, std::unique_lock<std::mutex>* lock, const StayAwake& stay_awake);
+  void tend_keys();
   void accept();
   void dial_peers();
   void close_links_to_old_addresses(const Record& record);
@@ -151,6 +157,8 @@ class Relay {
   std::map<std::string, std::string> failures_;
   std::optional<Time> step_within_;
   bool has_callers_ = false;
+  std::map<std::string, size_t> failed_dials_;  // by address, for the choice of a key
+  Time read_keys_at_{};
   Time accept_at_{};
   Time dial_at_{};
   Time lost_link_at_{};  // to the primary

@@ -23,6 +23,7 @@ class Descriptor {
   ~Descriptor();
 
   int number() const { return number_; }
+  int release() { return std::exchange(number_, -1); }  // to a new owner
 
  private:
   int number_;

@@ -3,15 +3,21 @@
 #include <fcntl.h>
 #include <openssl/err.h>
 #include <openssl/rand.h>
+#include <openssl/sha.h>
 #include <openssl/ssl.h>
+#include <sys/ioctl.h>
 #include <unistd.h>
+
+#include <algorithm>
+#include <sstream>
 
 #include "platform/output.h"
 
 namespace wharf::cluster {
 namespace {
 
-constexpr std::array<unsigned char, 5> key_identity{'w', 'h', 'a', 'r', 'f'};
+constexpr size_t keys_max = 8;
+constexpr std::string_view proof_label = "EXPERIMENTAL wharf key proof";
 constexpr const char* cipher_name = "TLS_AES_128_GCM_SHA256";
 constexpr std::array<unsigned char, 2> cipher_id{0x13, 0x01};
 constexpr size_t key_digits = 2 * sizeof(Key);
@@ -38,9 +44,20 @@ void require(bool succeeded) {
   if (!succeeded) throw tls_failure();
 }
 
+ChosenKey choose(const Key& key) {
+  ChosenKey chosen{key};
+  const std::string named = "wharf key identity" + std::string(key.begin(), key.end());
+  SHA256(reinterpret_cast<const unsigned char*>(named.data()), named.size(), chosen.identity.data());
+  return chosen;
+}
+
+ChosenKey& chosen_for(SSL* ssl) {
+  return *static_cast<ChosenKey*>(SSL_get_app_data(ssl));
+}
+
 // OpenSSL takes a pre-shared key in the form of a session.
 int give_key(SSL* ssl, SSL_SESSION** session) {
-  const auto& key = *static_cast<const Key*>(SSL_CTX_get_app_data(SSL_get_SSL_CTX(ssl)));
+  const Key& key = chosen_for(ssl).key;
   std::unique_ptr<SSL_SESSION, decltype(&SSL_SESSION_free)> made(SSL_SESSION_new(), SSL_SESSION_free);
   if (!made || SSL_SESSION_set1_master_key(made.get(), key.data(), key.size()) != 1 ||
       SSL_SESSION_set_cipher(made.get(), SSL_CIPHER_find(ssl, cipher_id.data())) != 1 ||
@@ -52,12 +69,17 @@ int give_key(SSL* ssl, SSL_SESSION** session) {
 
 int offer_key(SSL* ssl, const EVP_MD* /*hash*/, const unsigned char** identity, size_t* size,
               SSL_SESSION** session) {
-  *identity = key_identity.data();
-  *size = key_identity.size();
+  *identity = chosen_for(ssl).identity.data();
+  *size = chosen_for(ssl).identity.size();
   return give_key(ssl, session);
 }
 
-int find_key(SSL* ssl, const unsigned char* /*identity*/, size_t /*size*/, SSL_SESSION** session) {
+// Releases before 0.9 offer one identity for every key, and take any. So one that is not known stands for the first key.
+int find_key(SSL* ssl, const unsigned char* identity, size_t size, SSL_SESSION** session) {
+  for (const Key& key : *static_cast<const Keys*>(SSL_CTX_get_app_data(SSL_get_SSL_CTX(ssl)))) {
+    const ChosenKey own = choose(key);
+    if (std::ranges::equal(own.identity, std::span(identity, size))) chosen_for(ssl) = own;
+  }
   return give_key(ssl, session);
 }
 
@@ -84,26 +106,33 @@ void create_key_file(const std::string& path) try {
   throw Refused(std::string("cannot create the key file ") + error.what());
 }
 
-Key read_key_file(const std::string& path) {
+Keys read_key_file(const std::string& path) {
   const std::string attempt = "read the key file " + path;
   const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC), attempt);
-  std::string text(2 * key_digits, '\0');
+  std::string text(2 * keys_max * key_digits, '\0');
   const ssize_t size = read(file.number(), text.data(), text.size());
   if (size < 0) refuse_with_errno(attempt);
-  text.resize(size);
-  text.erase(text.find_last_not_of(" \t\r\n") + 1);
-  Key key;
-  size_t bytes = 0;
-  if (OPENSSL_hexstr2buf_ex(key.data(), key.size(), &bytes, text.c_str(), '\0') != 1 || bytes != key.size())
-    throw Refused(path + " is not a key file, which has 64 hexadecimal digits and nothing else");
-  return key;
+  bool is_sound = size < std::ssize(text);
+  Keys keys;
+  std::istringstream words(text.substr(0, size));
+  for (std::string word; words >> word;) {
+    size_t bytes = 0;
+    is_sound &=
+        OPENSSL_hexstr2buf_ex(keys.emplace_back().data(), sizeof(Key), &bytes, word.c_str(), '\0') == 1 &&
+        bytes == sizeof(Key);
+  }
+  if (!is_sound || keys.empty() || keys.size() > keys_max)
+    throw Refused(path +
+                  " is not a key file, which has 1 to 8 lines of 64 hexadecimal digits and nothing else");
+  return keys;
 }
 
-TlsContext::TlsContext(const Key& key) : key_(key), context_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {
+TlsContext::TlsContext(Keys accepted)
+    : keys(std::move(accepted)), context_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {
   SSL_CTX* context = context_.get();
   require(context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
           SSL_CTX_set_ciphersuites(context, cipher_name) == 1 && SSL_CTX_set_num_tickets(context, 0) == 1 &&
-          SSL_CTX_set_app_data(context, &key_) == 1);
+          SSL_CTX_set_app_data(context, &keys) == 1);
   SSL_CTX_set_psk_use_session_callback(context, offer_key);
   SSL_CTX_set_psk_find_session_callback(context, find_key);
   // Frames carry their lengths, so a cut stream needs no alert to be noticed.
@@ -112,9 +141,13 @@ TlsContext::TlsContext(const Key& key) : key_(key), context_(SSL_CTX_new(TLS_met
   SSL_CTX_set_mode(context, SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER);
 }
 
-TlsStream::TlsStream(const TlsContext& context, Descriptor socket, End end)
-    : socket_(std::move(socket)), ssl_(SSL_new(context.context_.get()), SSL_free) {
-  require(ssl_ && SSL_set_fd(ssl_.get(), socket_.number()) == 1);
+TlsStream::TlsStream(const TlsContext& context, Descriptor socket, End end, size_t attempt)
+    : context_(&context),
+      chosen_(std::make_unique<ChosenKey>(choose(context.keys.at(attempt % context.keys.size())))),
+      socket_(std::move(socket)),
+      ssl_(SSL_new(context.context_.get()), SSL_free) {
+  require(ssl_ && SSL_set_fd(ssl_.get(), socket_.number()) == 1 &&
+          SSL_set_app_data(ssl_.get(), chosen_.get()) == 1);
   (end == End::dialled ? SSL_set_connect_state : SSL_set_accept_state)(ssl_.get());
   // A server may decline the key and show a certificate. No authority is trusted, so that always fails.
   if (end == End::dialled) SSL_set_verify(ssl_.get(), SSL_VERIFY_PEER, nullptr);
@@ -138,8 +171,37 @@ size_t TlsStream::write(std::string_view bytes) {
   return moved;
 }
 
+std::vector<std::string> TlsStream::prove_keys() const {
+  std::vector<std::string> proofs;
+  for (const Key& key : context_->keys) proofs.push_back(proof_of(key, SSL_is_server(ssl_.get()) == 1));
+  return proofs;
+}
+
+bool TlsStream::shares_a_key(std::span<const std::string> peers_proofs) const {
+  return std::ranges::any_of(context_->keys, [&](const Key& key) {
+    return key == chosen_->key ||
+           std::ranges::count(peers_proofs, proof_of(key, SSL_is_server(ssl_.get()) != 1)) != 0;
+  });
+}
+
+std::string TlsStream::proof_of(const Key& key, bool is_by_acceptor) const {
+  std::vector<unsigned char> subject(key.begin(), key.end());
+  subject.push_back(is_by_acceptor ? 1 : 0);
+  std::string proof(sizeof key, '\0');
+  require(SSL_export_keying_material(ssl_.get(), reinterpret_cast<unsigned char*>(proof.data()), proof.size(),
+                                     proof_label.data(), proof_label.size(), subject.data(), subject.size(),
+                                     1) == 1);
+  return proof;
+}
+
 uint64_t TlsStream::bytes_arrived() const {
   return BIO_number_read(SSL_get_rbio(ssl_.get()));
+}
+
+uint64_t TlsStream::bytes_on_machine() const {
+  int waiting = 0;
+  if (ioctl(socket_.number(), FIONREAD, &waiting) != 0) refuse_with_errno("look at its socket");
+  return bytes_arrived() + waiting;
 }
 
 int TlsStream::outcome_of(int result) const {

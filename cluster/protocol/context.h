@@ -21,7 +21,9 @@ struct Settings {
   // A voter that is away for this long stops being one, if the quorum stays as large without it.
   Time absence = std::chrono::seconds(5);
   Time etcd_poll = std::chrono::milliseconds(250);
-  Time batch_gap{};                  // the least time between two sendings of commits to one standby
+  Time batch_gap{};  // the least time between two sendings of commits to one standby
+  Time
+      non_voter_gap{};  // with a quorum, the least between two messages to all the hosts with no vote, in turn
   size_t message_bytes = 256 << 10;  // of commits or of a copy; a single commit may be larger
   size_t step_bytes =
       256 << 10;  // of commits for one standby in one step, so that one that is far behind delays no other
@@ -53,6 +55,7 @@ struct Output {
   Names hang_ups;
   std::optional<EtcdRequest> etcd;
   std::vector<std::string> notes;   // for the operator
+  std::optional<Name> mark;         // a link, for Participant::note_bytes_after_mark
   std::optional<Time> step_within;  // if a tick would be too long to wait
 
   void forget(const Name& peer) {

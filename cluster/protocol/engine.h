@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "protocol/point.h"
+#include "protocol/forwarding.h"
 
 namespace wharf::cluster {
 
@@ -37,6 +37,8 @@ class Engine {
   // the first is no longer kept.
   virtual std::vector<Commit> read_commits(uint64_t after, size_t bytes_max) const = 0;
   // The first follows `last`. Throws Refused, and appends nothing, if one is damaged or has the wrong digest.
+  // After LacksRoom, some of them may have been appended.
+  // It drops any copy that was being received, which the log may have passed.
   virtual void append(std::span<const Commit> commits) = 0;
   // Takes back the commits after a number, which is at least the confirmed one.
   virtual void undo_to(uint64_t number) = 0;
@@ -70,10 +72,14 @@ class Engine {
   virtual void abandon_copy(const Name& /*standby*/) {}
   // Its cursor is where the copy that is being received goes on, or all zeroes if there is none.
   virtual CopyWish copy_wish() const = 0;
-  // Takes the part at that cursor, or a first part. Parts are set aside, and the last replaces the database and
-  // its log in one durable step. Throws Refused, and drops the parts, if the copy is damaged. It passes over a
-  // part that answers an earlier wish, and builds on what is no longer here.
+  // Takes the part at that cursor, or a first part. Parts are set aside, and the last begins the installation.
+  // Throws Refused, and drops the parts, if the copy is damaged. It passes over a part that answers an earlier
+  // wish, and builds on what is no longer here.
   virtual void write_copy(const CopyPart& part) = 0;
+  // While this holds, the log seems to be as it was, and takes no commit, undo or part. Nothing is confirmed or released.
+  virtual bool is_installing() const = 0;
+  // Call it in every step. True once, when the copy has replaced the database and its log. Throws Refused if that has failed.
+  virtual bool end_installation() = 0;
 
   // The pages that a standby should now ask for, since they are damaged. The primary sends them in ordinary commits.
   virtual std::vector<uint32_t> take_damage_report() { return {}; }
@@ -83,6 +89,9 @@ class Engine {
   virtual uint64_t read_index() const = 0;
   // Lets the readers up to this read index take their snapshots. A lower read index than before changes nothing.
   virtual void release_reads(uint64_t read_index) = 0;
+
+  // None until the host has a database in a quorum, and then always the same.
+  virtual Forwarding* forwarding() { return nullptr; }
 };
 
 enum class Outcome { pending, committed, never, unknown };

@@ -24,6 +24,7 @@ void FixedNode::hear(const Name& peer, Time now) {
 
 Output FixedNode::step(Time now) {
   const Context context = context_at(now);
+  tend_installation(context, follower_ ? follower_->primary() : Name());
   take_role(context);
   for (const Name& peer : links_.peers()) close_if_silent(context, peer);
   links_.send_pulses(context, only_stance);

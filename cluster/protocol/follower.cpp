@@ -20,10 +20,11 @@ Follower::Follower(const Context& context, Name primary, const Append& first)
       goal_(first.last),
       matched_(context.engine.confirmed()) {}
 
-void Follower::receive(const Context& context, const Append& append) {
+void Follower::receive(const Context& context, const Append& append) try {
   check_order(append);
   Engine& engine = context.engine;
   heard_at_ = context.now;
+  if (engine.is_installing()) return;  // an answer to this round would have the primary send it again
   pass_confirmed(engine);
   owes_round_ = owes_round_ || append.is_awaited || (append.commits.empty() && append.after != matched_);
   round_ = std::max(round_, append.round);
@@ -44,10 +45,13 @@ void Follower::receive(const Context& context, const Append& append) {
   }
   engine.append(rest);
   matched_ = rest.back().point;
+} catch (const LacksRoom& refusal) {
+  context.refuse(primary_, refusal.what());
 }
 
 void Follower::receive(const Context& context, const CopyPart& part) {
   Engine& engine = context.engine;
+  if (engine.is_installing()) return;
   pass_confirmed(engine);
   // A copy of what is already here would cut off the commits that follow it.
   if (advance_to(engine, part.at.point) || part.at.point.number < engine.confirmed().number) return;
@@ -56,8 +60,11 @@ void Follower::receive(const Context& context, const CopyPart& part) {
   if (part.at != cursor && (part.at.offset != 0 || part.at.point == cursor.point)) return;
   engine.write_copy(part);
   copy_request_due_ = context.now;
-  if (!part.is_last || !advance_to(engine, part.at.point)) return;
-  context.note("copied the database as of " + to_string(matched_));
+}
+
+void Follower::receive(const Synced& synced) {
+  primary_synced_ = std::max(primary_synced_, synced.number);
+  reads_by_sync_.add(synced.read_index, synced.number);
 }
 
 bool Follower::hear(const Context& context, const Name& peer, Links& links) {
@@ -76,10 +83,14 @@ bool Follower::has_caught_up(const Engine& engine) const {
 void Follower::step(const Context& context, bool sure, bool linked) {
   Engine& engine = context.engine;
   pass_confirmed(engine);
-  engine.confirm(std::min(primary_confirmed_, synced(engine)));
-  reads_.reach(engine.confirmed().number);
-  engine.release_reads(reads_.released());
+  const uint64_t on_majority = std::max(primary_confirmed_, std::min(primary_synced_, proven_sync_));
+  engine.confirm(std::min(on_majority, synced(engine)));
+  const uint64_t confirmed = engine.confirmed().number;
+  reads_.reach(confirmed);
+  reads_by_sync_.reach(confirmed);
+  engine.release_reads(std::max(reads_.released(), reads_by_sync_.released()));
   if (!linked) return;
+  mark_sync(context);
 
   // Each Append has a new round, so a lost Ack is made good after the next heartbeat.
   const Ack ack{term_, round_, matched_, synced(engine), engine.read_index(), sure};
@@ -90,7 +101,7 @@ void Follower::step(const Context& context, bool sure, bool linked) {
   }
   if (auto pages = engine.take_damage_report(); !pages.empty())
     context.send(primary_, WantPages{std::move(pages)});
-  if (needs_copy() && context.now >= copy_request_due_) {
+  if (needs_copy() && !engine.is_installing() && context.now >= copy_request_due_) {
     const WantCopy want{term_, engine.copy_wish()};
     context.send(primary_, want);
     if (std::exchange(has_dropped_part_, false)) context.send(primary_, want);
@@ -101,16 +112,28 @@ void Follower::step(const Context& context, bool sure, bool linked) {
 void Follower::describe(const Engine& engine, Status& status) const {
   status.role = Role::standby;
   status.primary = primary_;
+  status.followed_term = term_;
   status.lag = primary_confirmed_ - std::min(primary_confirmed_, engine.confirmed().number);
-  status.needs_copy = needs_copy();
+  status.needs_copy = needs_copy() || engine.is_installing();
   status.heard_at = heard_at_;
 }
 
 // That it has heard a round, or has commits that it is yet to sync, can wait for the next Ack that says more.
 bool Follower::is_worth_sending(const Context& context, const Ack& ack) const {
-  if (ack == sent_) return false;
+  // A primary that needs this host's disk then waits for it, and calls no election.
+  if (ack == sent_)
+    return context.engine.is_installing() && context.now - sent_at_ >= context.settings.heartbeat;
   return owes_round_ || ack.synced != sent_.synced || ack.read_index != sent_.read_index ||
          ack.sure != sent_.sure || context.now - sent_at_ >= context.settings.heartbeat / 2;
+}
+
+// An image of this machine may hold the primary's word for a commit that is not yet synced here. Both hosts can lose that commit in
+// turn, and the image would then sync it and confirm it. Nothing new reaches a restored machine, so a sync counts once something has.
+void Follower::mark_sync(const Context& context) {
+  const uint64_t number = synced(context.engine);
+  if (primary_synced_ == 0 || number <= std::max(marked_sync_, primary_confirmed_)) return;
+  marked_sync_ = number;
+  context.output.mark = primary_;
 }
 
 uint64_t Follower::synced(const Engine& engine) const {

@@ -108,6 +108,7 @@ void for_each_field(auto& record, const auto& visit) {
   visit("etcd-ca", record.etcd.authority_file);
   visit("etcd-cert", record.etcd.certificate_file);
   visit("etcd-key", record.etcd.key_file);
+  visit("etcd-login", record.etcd.login_file);
   visit("etcd-url", record.etcd.endpoints);
 }
 

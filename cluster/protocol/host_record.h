@@ -28,6 +28,7 @@ struct HostRecord {
     std::string certificate_file;
     std::string key_file;
     std::vector<std::string> endpoints;
+    std::string login_file{};
 
     bool operator==(const Etcd&) const = default;
   };

@@ -26,6 +26,14 @@ void LinkedNode::hang_up(const Name& peer) {
   output_.hang_ups.insert(peer);
 }
 
+void LinkedNode::tend_installation(const Context& context, const Name& primary) try {
+  if (engine_->end_installation()) context.note("copied the database as of " + to_string(engine_->last()));
+} catch (const Refused& refused) {
+  if (!links_.is_open(primary)) return context.note(refused.what());
+  context.refuse(primary, refused.what());
+  hang_up(primary);
+}
+
 void LinkedNode::close_if_silent(const Context& context, const Name& peer) {
   if (context.now - links_.last_round_trip(peer) < settings_.link_timeout) return;
   context.note("'" + peer + "' has stopped answering");

@@ -21,6 +21,7 @@ class LinkedNode : public Participant {
   Context context_at(Time now) { return {name_, settings_, *engine_, output_, now}; }
   void hang_up(const Name& peer);
   void close_if_silent(const Context& context, const Name& peer);
+  void tend_installation(const Context& context, const Name& primary);  // which may be empty
 
   // For a message on an open link. If it throws Refused, the peer is told why, and the link ends.
   virtual void dispatch(const Context& context, const Name& peer, const Message& message) = 0;

@@ -45,7 +45,12 @@ std::optional<Plan> plan_election(const Context& context, const Record& record, 
   plan.voters.insert(plan.primary);  // a leaving primary with no heir among the voters stays until it has one
 
   if (plan.primary == context.self && plan.voters == record.voters) return std::nullopt;
-  if (!most_of(record.voters, is_ready) || !most_of(plan.voters, is_ready)) return std::nullopt;
+  // A term that had to wait for a copy could not use a voter that came back meanwhile.
+  const auto can_sync = [&](const Name& name) {
+    return is_ready(name) && !leader.sends_copy_to(name, context.engine);
+  };
+  const auto would_report = [&](const Name& name) { return leader.would_report(context, name); };
+  if (!most_of(record.voters, would_report) || !most_of(plan.voters, can_sync)) return std::nullopt;
   return plan;
 }
 

@@ -4,7 +4,7 @@
 #include <variant>
 #include <vector>
 
-#include "protocol/point.h"
+#include "protocol/forwarding.h"
 
 namespace wharf::cluster {
 
@@ -133,8 +133,45 @@ struct Ping {
   bool operator==(const Ping&) const = default;
 };
 
+// Which of the cluster's keys the sender has, as in net/tls.h. No state machine sees it.
+struct KeyProofs {
+  std::vector<std::string> proofs;
+
+  bool operator==(const KeyProofs&) const = default;
+};
+
+// From a standby whose programs may write, to its primary (protocol/routes.h).
+struct Requests {
+  uint64_t term = 0;
+  uint64_t route = 0;     // it rises with each that the standby begins
+  uint64_t sequence = 0;  // of this message on that route, from 0
+  Packets packets;
+
+  bool operator==(const Requests&) const = default;
+};
+
+struct Verdicts {
+  uint64_t route = 0;
+  uint64_t sequence = 0;
+  Packets packets;
+  uint64_t bytes_taken = 0;  // of all the route's requests, by its applier
+  bool has_ended = false;    // the route, and then only this and the cause count
+  std::string cause;         // if that is worth telling an operator
+
+  bool operator==(const Verdicts&) const = default;
+};
+
+// From an open primary of two or three voters, to another. They are a majority, so that may confirm what both have synced.
+struct Synced {
+  uint64_t term = 0;
+  uint64_t number = 0;
+  uint64_t read_index = 0;  // the standby's readers up to this one need no more than that commit
+
+  bool operator==(const Synced&) const = default;
+};
+
 using Message = std::variant<Pulse, Append, Ack, WantCopy, Copy, Refusal, Commission, WantPages, Condition,
-                             Capacity, Ping>;
+                             Capacity, Ping, KeyProofs, Requests, Verdicts, Synced>;
 
 // A fallback sender goes by its host's name and an ending that no member's can have.
 inline Name fallback_of(const Name& host) {

@@ -29,6 +29,11 @@ void Node::hear(const Name& peer, Time now) {
   if (run_.follower && run_.follower->hear(context_at(now), peer, links_)) run_.calm_at = now;
 }
 
+void Node::note_bytes_after_mark(const Name& peer) {
+  if (run_.follower && run_.follower->primary() == peer && links_.is_usable(peer))
+    run_.follower->prove_sync();
+}
+
 void Node::receive(const EtcdAnswer& answer, Time now) {
   const Context context = context_at(now);
   awaits_etcd_ = false;
@@ -51,10 +56,18 @@ void Node::receive(const EtcdAnswer& answer, Time now) {
 Output Node::step(Time now) {
   const Context context = context_at(now);
   if (now - complained_at_ >= trouble_lasts) complaint_.clear();
+  tend_installation(context, run_.follower ? run_.follower->primary() : Name());
+  // It may report the log that is being replaced, which then is no longer there to lead with.
+  if (engine_->is_installing()) run_.spent_term = run_.promise;
   check_history(context);
   check_links(context);
   resume_run(context);
   end_fallback_if_outdated();
+  // Before any reader is released, since a program may write as soon as it has read.
+  if (Forwarding* forwarding = engine_->forwarding(); forwarding != nullptr && stored_.revision != 0) {
+    if (record().has_route(name_)) forwarding->expect_route();
+    forwarding->allow(record().may_write(name_));
+  }
   lead(context);
   if (auto& follower = run_.follower) {
     run_.sure = run_.sure || (run_.resumed_term == 0 && follower->has_caught_up(*engine_));
@@ -62,6 +75,7 @@ Output Node::step(Time now) {
   }
   if (auto& follower = run_.fallback_follower)
     follower->step(context, run_.sure, now - follower->heard_at() < 2 * settings_.heartbeat);
+  step_routes(context);
   ask_etcd(context);
   check_invariants();
 
@@ -85,6 +99,7 @@ Status Node::status() const {
                 .trouble = run_.parted.value_or(complaint_),
                 .has_parted = run_.parted.has_value()};
   status.reaches_etcd = !etcd_has_failed_;
+  status.forwards = !run_.leader && route_.is_answered() && record().may_write(name_);
   if (run_.leader) {
     run_.leader->describe(*engine_, status);
   } else if (run_.follower) {
@@ -129,15 +144,21 @@ void Node::dispatch(const Context& context, const Name& peer, const Message& mes
   auto& follower = run_.follower;
   if (const auto* append = std::get_if<Append>(&message)) {
     follow(context, peer, *append);
+  } else if (const auto* synced = std::get_if<Synced>(&message)) {
+    if (follower && follower->primary() == peer && synced->term == run_.promise) follower->receive(*synced);
   } else if (const auto* copy = std::get_if<Copy>(&message)) {
     if (follower && copy->term == run_.promise) follower->receive(context, copy->part);
-    check_history(context);  // before it hears of any election that began while it installed that copy
   } else if (const auto* ack = std::get_if<Ack>(&message)) {
     if (leader && ack->term == run_.promise) leader->receive(context, peer, *ack, links_);
   } else if (const auto* want = std::get_if<WantCopy>(&message)) {
     if (leader && want->term == run_.promise) leader->receive(peer, *want);
   } else if (const auto* damaged = std::get_if<WantPages>(&message)) {
     if (leader) engine_->resend_pages(damaged->pages);
+  } else if (const auto* requests = std::get_if<Requests>(&message)) {
+    if (leader && !requests->packets.empty()) leader->note_request(context, peer);
+    routes_.receive(context, office(), peer, *requests);
+  } else if (const auto* verdicts = std::get_if<Verdicts>(&message)) {
+    route_.receive(context, peer, *verdicts);
   }
 }
 
@@ -184,6 +205,8 @@ void Node::end_fallback_if_outdated() {
 void Node::close_link(const Name& peer) {
   links_.close(peer);
   if (run_.leader) run_.leader->forget(peer);
+  route_.forget(*engine_, peer);
+  routes_.forget(*engine_, peer);
   // Another spare would count its rounds and beats anew.
   if (auto& follower = run_.fallback_follower; follower && follower->primary() == peer) follower.reset();
   if (peer == fallback_of(name_)) fallback_beat_ = 0;
@@ -295,6 +318,46 @@ void Node::lead(const Context& context) {
   if (leader->voters().size() == 1 || (run_.plan && run_.plan->voters.size() == 1))
     return set_writes(Writes::held);
   set_writes(!since || context.now - *since > settings_.silence ? Writes::allowed : Writes::forbidden);
+}
+
+IncomingRoutes::Office Node::office() const {
+  if (!run_.leader) return {record()};
+  return {record(), run_.promise, run_.leader->is_open()};
+}
+
+// Where this host's programs can and may send their commits, if anywhere. A verdict names a commit only by its number, which must
+// not be taken for one of an earlier primary's that is yet to be undone here.
+Name Node::route_end() const {
+  if (!record().has_route(name_)) return {};
+  if (run_.leader) return run_.leader->is_open() ? name_ : Name();
+  const auto& follower = run_.follower;
+  if (!follower || !follower->is_on_primarys_branch() || follower->needs_copy() || run_.parted ||
+      !has_history_ || engine_->is_installing())
+    return {};
+  return links_.is_usable(follower->primary()) ? follower->primary() : Name();
+}
+
+// It comes after the stream's own step, so that verdicts follow their commits.
+void Node::step_routes(const Context& context) {
+  route_.step(context, route_end(), run_.promise);
+  pass_to_self(context);
+  routes_.step(context, office());
+  pass_to_self(context);
+}
+
+void Node::pass_to_self(const Context& context) {
+  auto& messages = output_.messages;
+  for (auto own = messages.begin();
+       (own = std::ranges::find(messages, name_, &std::pair<Name, Message>::first)) != messages.end();) {
+    const Message message = std::move(own->second);
+    messages.erase(own);
+    if (const auto* requests = std::get_if<Requests>(&message)) {
+      routes_.receive(context, office(), name_, *requests);
+    } else if (const auto* verdicts = std::get_if<Verdicts>(&message)) {
+      route_.receive(context, name_, *verdicts);
+      if (!verdicts->packets.empty()) output_.step_within = Time();
+    }
+  }
 }
 
 void Node::set_writes(Writes writes) {

@@ -6,6 +6,7 @@
 #include "protocol/follower.h"
 #include "protocol/linked_node.h"
 #include "protocol/membership.h"
+#include "protocol/routes.h"
 
 namespace wharf::cluster {
 
@@ -17,6 +18,7 @@ class Node final : public LinkedNode {
   void connected(const Name& peer, Time now) override;
   void receive(const Name& peer, const Message& message, Time now) override;
   void hear(const Name& peer, Time now) override;
+  void note_bytes_after_mark(const Name& peer) override;
   // Every request to etcd gets one answer, and the next is not made before that.
   void receive(const EtcdAnswer& answer, Time now);
 
@@ -75,6 +77,10 @@ class Node final : public LinkedNode {
   void end_run(const Context& context, const std::string& cause);
   void promise(const Context& context, uint64_t term);
   void lead(const Context& context);
+  IncomingRoutes::Office office() const;
+  Name route_end() const;
+  void step_routes(const Context& context);
+  void pass_to_self(const Context& context);
   void set_writes(Writes writes);
   void complain(const Context& context, const std::string& trouble);
 
@@ -111,6 +117,8 @@ class Node final : public LinkedNode {
   Run run_;
   std::optional<Lapse> lapsed_;  // its last run, if that may be resumed
   std::set<uint64_t> resumed_;   // runs, of any member, that must end before this node reports
+  OutgoingRoute route_;
+  IncomingRoutes routes_;
   Hints hints_;
   bool has_had_run_ = false;  // since when it may hear of a term sooner from a peer than from etcd
   bool has_history_ = false;

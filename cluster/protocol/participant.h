@@ -20,6 +20,8 @@ class Participant {
   virtual void receive(const Name& peer, const Message& message, Time now) = 0;
   // Bytes have arrived, whether or not they end a message. On a slow link that is the only sign of life.
   virtual void hear(const Name& peer, Time now) = 0;
+  // Some bytes from that peer had not yet reached this machine, not even its socket, at the last Output::mark.
+  virtual void note_bytes_after_mark(const Name& /*peer*/) {}
   // The link has made a round trip while the state machine of one end was busy. That time may be past.
   virtual void note_round_trip(const Name& peer, Time time) = 0;
   [[nodiscard]] virtual Output step(Time now) = 0;

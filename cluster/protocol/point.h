@@ -62,6 +62,11 @@ struct Refused : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// A quorum's standby cannot store the commits yet. It keeps its link, so that its primary can go on answering reads.
+struct LacksRoom : Refused {
+  using Refused::Refused;
+};
+
 // A bug in the protocol's own code.
 struct BrokenInvariant : std::logic_error {
   using std::logic_error::logic_error;

@@ -27,6 +27,10 @@ void Node::ask_etcd(const Context& context) {
   if (!change && run_.id != 0 && run_.resumed_term == 0 && record().term == run_.promise) {
     change = run_.leader ? propose_as_leader(context, *run_.leader) : propose_as_voter(context);
   }
+  // Only a standby that has seen its term open can resume a run while etcd is down.
+  if (run_.follower && record().opened.term < run_.promise &&
+      context.now - run_.promised_at < settings_.silence)
+    etcd_poll_at_ = std::min(etcd_poll_at_, asked_at_ + settings_.tick());
   if (!change && context.now < etcd_poll_at_) return;
 
   output_.etcd = {std::move(change), stored_.revision};
@@ -168,11 +172,14 @@ bool Node::has_forked() const {
 
 bool Node::may_take_office(Time now) const {
   const Names winners = record().winners();
-  if (!winners.contains(name_)) return false;
+  if (!winners.contains(name_) || run_.spent_term == record().term) return false;
   const Name& preferred = record().preferred;
   const bool preferred_may_win = record().voters.contains(preferred) &&
                                  (winners.contains(preferred) || !record().reports.contains(preferred));
-  return preferred == name_ || !preferred_may_win || now - run_.promised_at >= settings_.silence / 2;
+  if (preferred == name_ || !preferred_may_win) return true;
+  // One that answers is only slow. The wait for it still ends before any voter is restless.
+  const bool answers = reached(now, settings_.silence).contains(preferred);
+  return now - run_.promised_at >= (answers ? 3 * settings_.silence / 2 : settings_.silence / 2);
 }
 
 bool Node::wants_new_term(Time now) const {

@@ -1,38 +1,39 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
+#include <deque>
 
 namespace wharf::cluster {
 
-// Readers' read indexes that wait for a rising count, which is a round or a commit's number. It holds two waits. Later
-// read indexes share the second and put it off, but never the first, so nobody starves.
+// Readers' read indexes that wait for a rising count, which is a round or a commit's number. Many are under way in one round trip,
+// and each has a wait of its own. Once the queue is full, later ones share the last wait and put it off, so nobody starves.
 class ReadQueue {
  public:
+  static constexpr size_t waits_max = 256;
+
   // Says whether the read index is new.
   bool add(uint64_t read_index, uint64_t needed) {
-    if (read_index <= newest_.read_index) return false;
-    newest_ = {read_index, needed};
-    if (oldest_.read_index == released_) oldest_ = newest_;
+    if (read_index <= (waits_.empty() ? released_ : waits_.back().read_index)) return false;
+    if (waits_.size() == waits_max || (!waits_.empty() && waits_.back().needed == needed)) waits_.pop_back();
+    waits_.push_back({read_index, needed});
     return true;
   }
 
   void reach(uint64_t count) {
-    while (oldest_.read_index != released_ && oldest_.needed <= count) {
-      released_ = oldest_.read_index;
-      oldest_ = newest_;
-    }
+    for (; !waits_.empty() && waits_.front().needed <= count; waits_.pop_front())
+      released_ = waits_.front().read_index;
   }
 
   uint64_t released() const { return released_; }
 
  private:
   struct Wait {
-    uint64_t read_index = 0;
-    uint64_t needed = 0;
+    uint64_t read_index;
+    uint64_t needed;
   };
 
-  Wait oldest_;
-  Wait newest_;
+  std::deque<Wait> waits_;
   uint64_t released_ = 0;
 };
 

@@ -111,6 +111,18 @@ void Record::open(const Point& first) {
   for (auto& [name, peer] : peers) peer.vouched = false;
 }
 
+bool Record::may_write(const Name& name) const {
+  return (writers.contains(every_host) || writers.contains(name)) && peers.contains(name);
+}
+
+bool Record::has_route(const Name& name) const {
+  return may_write(name) || (past_writers.contains(name) && peers.contains(name));
+}
+
+bool Record::may_lead(const Name& name) const {
+  return voters.contains(name) && peers.contains(name) && peers.at(name).duty == Duty::vote;
+}
+
 Record Record::found(const Name& name, const std::string& address, const Point& last) {
   Record record{.opened = last, .voters = {name}, .term = last.term};
   record.add(name, address);
@@ -139,11 +151,14 @@ void Record::remove(const Name& name) {
   check_another_may_vote(*this, name);
   peer.duty = Duty::leave;
   removed.insert(name);
+  if (may_write(name)) past_writers.insert(name);
+  writers.erase(name);
   if (preferred == name) preferred.clear();
 }
 
 void Record::switch_to(const Name& name) {
-  if (peer_of(*this, name).duty != Duty::vote || !voters.contains(name))
+  peer_of(*this, name);
+  if (!may_lead(name))
     throw Refused("'" + name + "' is not a voter, or is leaving, so it cannot become the primary");
   preferred = name == primary ? Name() : name;
 }
@@ -154,6 +169,21 @@ void Record::vouch_for(const Name& name) {
   if (reports_empty_disk(name))
     throw Refused("'" + name + "' has an empty disk, so it has lost commits; see `wharf cluster promote`");
   peer.vouched = true;
+}
+
+void Record::allow_writes(const Names& names) {
+  for (const Name& name : names) peer_of(*this, name);
+  if (names.empty()) writers = {every_host};
+  if (!writers.contains(every_host)) writers.insert(names.begin(), names.end());
+}
+
+void Record::deny_writes(const Names& names) {
+  for (const Name& name : names) peer_of(*this, name);
+  Names left;
+  for (const auto& [name, peer] : peers) {
+    if (may_write(name)) (names.empty() || names.contains(name) ? past_writers : left).insert(name);
+  }
+  writers = std::move(left);
 }
 
 }  // namespace wharf::cluster

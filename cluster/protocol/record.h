@@ -12,6 +12,8 @@ namespace wharf::cluster {
 
 using Names = std::set<Name>;
 
+inline const Name every_host = "*";  // also those that join later
+
 void check_name(const Name& name);  // throws Refused
 
 constexpr size_t majority_of(size_t voters) {
@@ -60,6 +62,9 @@ struct Record {
   Name preferred;     // the next primary, if its log is as good as any
 
   Names removed;  // only a host with no database may take one of these names again
+  Names writers;  // whose programs may write while they are standbys, or only `every_host`
+  // They have had that right, so they keep a route that commits nothing. It fences what they had sent, and their reads wait for that.
+  Names past_writers;
 
   bool operator==(const Record&) const = default;
 
@@ -70,6 +75,9 @@ struct Record {
   bool reports_empty_disk(const Name& name) const;  // of a voter that has reported
   void name_primary(const Name& name);
   void open(const Point& first);
+  bool may_write(const Name& name) const;
+  bool has_route(const Name& name) const;
+  bool may_lead(const Name& name) const;
 
   // The operator's changes, which throw Refused. A cluster starts with one voter, whose log ends at `last`.
   static Record found(const Name& name, const std::string& address, const Point& last);
@@ -78,6 +86,9 @@ struct Record {
   void remove(const Name& name);
   void switch_to(const Name& name);
   void vouch_for(const Name& name);
+  // For both, no name means every host.
+  void allow_writes(const Names& names);
+  void deny_writes(const Names& names);
 };
 
 struct StoredRecord {

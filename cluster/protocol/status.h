@@ -36,9 +36,11 @@ struct Status {
 
   // Of a standby.
   Name primary;
+  uint64_t followed_term = 0;
   uint64_t lag = 0;  // commits that the primary is known to have confirmed, and this node has not
   bool needs_copy = false;
   bool has_parted = false;
+  bool forwards = false;  // the primary takes the commits of its programs
   Time heard_at{};
 
   // Of a primary: those that have answered on their present links.

@@ -1,5 +1,7 @@
 #include <unistd.h>
 
+#include <algorithm>
+
 #include "commands.h"
 #include "doctor/doctor.h"
 #include "formats/bytes.h"
@@ -23,6 +25,16 @@ const char* cure_for_failed_open(Errc code) {
   }
 }
 
+// Of those whose processes can be seen.
+std::optional<Process> busiest_writer(const std::vector<Attachment>& handles) {
+  const auto commits = [](const Attachment& handle) {
+    return handle.local_process_id != 0 ? handle.commits : 0;
+  };
+  const auto busiest = std::ranges::max_element(handles, {}, commits);
+  if (busiest == handles.end() || commits(*busiest) == 0) return std::nullopt;
+  return Process{busiest->local_process_id, handle_text(*busiest)};
+}
+
 std::optional<Status> try_to_look(const Program& program, Findings& findings) {
   try {
     Database database = program.open(Program::Use::read);
@@ -35,6 +47,8 @@ std::optional<Status> try_to_look(const Program& program, Findings& findings) {
     } else {
       findings.push_back({Finding::fine, "opening",
                           fmt::format("It opens. Other handles: {}.", status.diagnosis.handles.size())});
+      if (const std::optional<Process> writer = busiest_writer(status.diagnosis.handles))
+        check_speed(database, *writer, findings);
     }
     return status;
   } catch (const Error& error) {

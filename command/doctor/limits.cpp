@@ -21,16 +21,6 @@ struct Allowance {
   uint64_t used = 0;
 };
 
-// Nullopt for a word such as "unlimited" or "max".
-std::optional<uint64_t> number_in(const fs::path& file, std::string_view label = "") {
-  const std::string text = "\n" + kernel_text(file);
-  const size_t at = text.find("\n" + std::string(label));
-  uint64_t number = 0;
-  if (at == std::string::npos || !(std::istringstream(text.substr(at + 1 + label.size())) >> number))
-    return std::nullopt;
-  return number;
-}
-
 Allowance own_limit(const fs::path& process, std::string_view name, uint64_t used) {
   return {number_in(process / "limits", name).value_or(UINT64_MAX), used};
 }
@@ -41,21 +31,6 @@ uint64_t status_of(const fs::path& process, std::string_view label) {
 
 Allowance tighter(Allowance one, Allowance other) {
   return other.is_limited() && other.left() < one.left() ? other : one;
-}
-
-// A process's group and all above it, in both versions of the hierarchy. A line reads "4:memory:/a/b" or "0::/a/b".
-std::vector<fs::path> groups_of(const fs::path& process, const std::string& controller) {
-  std::vector<fs::path> groups;
-  const std::string text = kernel_text(process / "cgroup");
-  for (const std::string& name : {controller, std::string()}) {
-    const size_t at = text.find(":" + name + ":/");
-    if (at == std::string::npos) continue;
-    const size_t begin = at + name.size() + 3;
-    groups.push_back(fs::path("/sys/fs/cgroup") / name);
-    for (const fs::path& step : fs::path(text.substr(begin, text.find('\n', begin) - begin)))
-      groups.push_back(groups.back() / step);
-  }
-  return groups;
 }
 
 Allowance descriptors_of(const fs::path& process) {
@@ -127,6 +102,30 @@ Finding judge(const Resource& resource, const std::vector<Process>& processes) {
 }
 
 }  // namespace
+
+std::optional<uint64_t> number_in(const fs::path& file, std::string_view label) {
+  const std::string text = "\n" + kernel_text(file);
+  const size_t at = text.find("\n" + std::string(label));
+  uint64_t number = 0;
+  if (at == std::string::npos || !(std::istringstream(text.substr(at + 1 + label.size())) >> number))
+    return std::nullopt;
+  return number;
+}
+
+// A line reads "4:memory:/a/b" or "0::/a/b".
+std::vector<fs::path> groups_of(const fs::path& process, const std::string& controller) {
+  std::vector<fs::path> groups;
+  const std::string text = kernel_text(process / "cgroup");
+  for (const std::string& name : {controller, std::string()}) {
+    const size_t at = text.find(":" + name + ":/");
+    if (at == std::string::npos) continue;
+    const size_t begin = at + name.size() + 3;
+    groups.push_back(fs::path("/sys/fs/cgroup") / name);
+    for (const fs::path& step : fs::path(text.substr(begin, text.find('\n', begin) - begin)))
+      groups.push_back(groups.back() / step);
+  }
+  return groups;
+}
 
 void check_limits(const std::vector<Process>& processes, uint64_t main_file_bytes, Findings& findings) {
   if (kernel_text("/proc/self/limits").empty())

@@ -42,6 +42,8 @@ class WHARF_API ExportFile {
   [[nodiscard]] std::filesystem::path temporary_path() const;  // for a library that writes files by name
   // It replaces nothing: Errc::invalid_argument if the name is taken.
   void publish();
+  // The same, but it replaces a file that begins with these bytes.
+  void publish_over(Bytes magic);
 
  private:
   struct State;

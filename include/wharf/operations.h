@@ -62,6 +62,8 @@ struct BackupOptions {
   // ignored BackupInfo::lost_pages would in time discard its last sound backup, and because the next increment stores every
   // page. Turn it on once a backup has failed for damage (journal/bugs/random-damage-to-the-main-file.md).
   bool allow_damage = false;
+  // The earlier backup's, if known. If that was taken in a cluster which the database has left, only this shows that it fits.
+  Point point{};
 };
 
 // Writes one snapshot. A stream that was cut short is refused by verify_backup and restore.

@@ -117,6 +117,7 @@ class WHARF_API Records {
   // Creates the table, or gives it the columns and indexes of `definition` that it lacks, beside live writers.
   // For example: "id integer primary key, email text not null unique, joined real, index(joined)".
   // If a new index is refused, the new columns stay, since other programs may have filled them meanwhile.
+  // "rename column a to b" and "drop column c" change columns. On a standby, changes of columns are stored with the first write.
   static Records define(Database& database, std::string_view name, std::string_view definition);
   static Records open(Snapshot& snapshot, std::string_view name);  // Errc::not_found if there is none
   static std::vector<std::string> names(Snapshot& snapshot);
@@ -124,11 +125,16 @@ class WHARF_API Records {
   [[nodiscard]] std::shared_ptr<const Schema> schema(Snapshot& snapshot) const;
   [[nodiscard]] std::optional<Record> get(Snapshot& snapshot, Key key) const;
   [[nodiscard]] Found find(Snapshot& snapshot, Query query = {}) const;
+  // The record that a key and a value of the table "records/NAME" stand for, in that commit of the feed. With no value it has
+  // only the key's columns. None if the table has since been dropped, or left out of the feed for a while.
+  [[nodiscard]] std::optional<Record> decode(Database& database, Point commit, Bytes key,
+                                             std::optional<Bytes> row) const;
 
   // These return the record as it is stored. A duplicate or a forbidden null is Errc::constraint, and a wrong type
   // or column Errc::invalid_argument. If the key is one integer and is left out, they choose a new id.
   Record insert(Transaction& transaction, Fields fields) const;
-  // Replaces any record with that key, but keeps the columns that this program's definition does not name.
+  // Replaces any record with that key, but keeps the columns that this program's definition does not name. Without a
+  // whole definition, it refuses to reset a column that it is not given.
   Record put(Transaction& transaction, Fields fields) const;
   std::optional<Record> update(Transaction& transaction, Key key,
                                Fields changes) const;   // nullopt if there is none

@@ -15,8 +15,7 @@ using Position = uint64_t;
 // only if that commit was lost: in a crash before it was durable, or when an older copy was put back. The later commit
 // then has another epoch.
 struct Point {
-  uint64_t epoch =
-      0;  // random, and new each time that the database is opened while no other handle has it open
+  uint64_t epoch = 0;  // random. It can differ from one commit to the next
   uint64_t number = 0;
   bool operator==(const Point&) const = default;
 };

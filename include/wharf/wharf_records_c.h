@@ -45,6 +45,9 @@ wharf_status wharf_records_update(wharf_records* records, wharf_txn* txn, const 
                                   wharf_record** record);
 wharf_status wharf_records_erase(wharf_records* records, wharf_txn* txn, const wharf_value* key,
                                  size_t key_count);
+/* `row` may be NULL. WHARF_ABSENT if the table has since been dropped, or left out of the feed for a while. */
+wharf_status wharf_records_decode(wharf_records* records, wharf_db* db, wharf_point commit, wharf_bytes key,
+                                  const wharf_bytes* row, wharf_record** record);
 
 /* `order_by`, `begin` and `end` may be NULL. Do not call wharf_found_next once `txn` has been freed. */
 wharf_status wharf_records_find(wharf_records* records, wharf_txn* txn, const wharf_field* where,

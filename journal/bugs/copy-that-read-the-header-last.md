@@ -1,6 +1,6 @@
 # A copy that read the header last passed for the live file
 
-**Found by** the author of [the tally](copy-from-a-checkpoint-passes.md), which is a model, by reasoning. It is **partly fixed.**
+**Found by** the author of [the tally](copy-from-a-checkpoint-passes.md), which is a model, by reasoning. The fix below was partial, and [a tripwire](../tripwire.md) has replaced it.
 
 **How it showed.** A copy that spanned a checkpoint, with its header read last, was put back. Later commits were confirmed, and their rows could not be read after the close.
 

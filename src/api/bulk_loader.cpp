@@ -58,7 +58,9 @@ Position BulkLoader::commit() {
   txn::BulkLoad& load = open(state_);
   const std::unique_ptr<State> ending = std::move(state_);
   check_outside_update(*ending->engine);
-  return number_of(ending->engine->watch([&] { return load.commit(); }));
+  const Position position = number_of(ending->engine->watch([&] { return load.commit(); }));
+  ending->engine->handle().given_positions().add(position);
+  return position;
 }
 
 }  // namespace wharf

@@ -1,3 +1,4 @@
+#include "api/for_bindings.h"
 #include "api/state.h"
 
 namespace wharf {
@@ -40,6 +41,21 @@ void Cursor::State::detach() noexcept {
   *link = next;
   if (next != nullptr) next->link = link;
   owner = nullptr;
+}
+
+uint64_t count_rows(Cursor& cursor, const std::function<void()>& go_on) {
+  constexpr uint64_t steps_per_call = 256;
+  uint64_t count = 0, steps = 0;
+  for (bool is_on_row = cursor.first(); is_on_row; is_on_row = cursor.next()) {
+    count += 1 + open(Cursor::State::behind(cursor)).skip_rows();
+    if (++steps % steps_per_call == 0) go_on();
+  }
+  return count;
+}
+
+bool step_while(Cursor& cursor, bool is_backward, const std::function<bool(Bytes, Bytes)>& visit) {
+  return open(Cursor::State::behind(cursor))
+      .step_while(is_backward ? tree::Direction::backward : tree::Direction::forward, visit);
 }
 
 Cursor::Cursor(std::unique_ptr<State> state) : state_(std::move(state)) {}

@@ -2,11 +2,14 @@
 
 #include "api/running_body.h"
 #include "api/state.h"
+#include "commit/exclusive_gate.h"
 #include "files/file_header.h"
 #include "files/quorum_file.h"
 #include "files/sqlite_neighbours.h"
 #include "handle/standby.h"
 #include "platform/process.h"
+#include "shared/confirmed.h"
+#include "txn/forward/outbox.h"
 
 namespace wharf {
 
@@ -44,6 +47,27 @@ Role presumed_role(Database& database) {
   return role_of(Database::State::engine_behind(database).handle().log()).role;
 }
 
+bool has_exclusive_transaction(Database& database) {
+  return ExclusiveGate::holder(Database::State::engine_behind(database).handle().log().region()).has_value();
+}
+
+bool awaits_quorum(Database& database) {
+  const Region& region = Database::State::engine_behind(database).handle().log().region();
+  return is_in_quorum(region) && has_tail(region);
+}
+
+bool forwards_writes(Database& database) {
+  return txn::forward::is_allowed(Database::State::engine_behind(database).handle().log().region());
+}
+
+bool is_quorum_member(Database& database) {
+  return is_in_quorum(Database::State::engine_behind(database).handle().log().region());
+}
+
+bool has_local_reads(Database& database) {
+  return Database::State::engine_behind(database).handle().options().local_reads;
+}
+
 bool is_taking_copy(Database& database) {
   return Database::State::engine_behind(database).handle().is_being_rewritten();
 }
@@ -58,6 +82,10 @@ bool is_in_body(Database& database) {
 
 bool may_make_unusual_calls() {
   return !platform::has_call_filter();
+}
+
+uint64_t usable_memory_bytes() {
+  return platform::memory_limit();
 }
 
 }  // namespace wharf

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 
 #include "wharf/wharf.h"
 
@@ -28,8 +29,23 @@ Snapshot snapshot_for_open(Database& database);
 // Database::role as far as this host knows. It never waits, but a quorum's primary may have been replaced.
 Role presumed_role(Database& database);
 
+// Whether any process has an exclusive transaction now, for which a commit would wait.
+bool has_exclusive_transaction(Database& database);
+
+// Whether commits are waiting for a quorum. The relay syncs and sends those, whether or not their handle stays.
+bool awaits_quorum(Database& database);
+
+// Whether the cluster lets this host's programs write while it is a standby.
+bool forwards_writes(Database& database);
+bool is_quorum_member(Database& database);  // so other hosts may be let write at any moment
+bool has_local_reads(Database& database);   // see Options::local_reads
+
 // True while a snapshot would wait for this standby's copy, which can take minutes. An event loop waits through a Notifier instead.
 bool is_taking_copy(Database& database);
+
+// For an exclusive transaction that sees only confirmed commits: every commit that could matter to it gives this row a new value. So if a failover takes the gate from it, it
+// may still commit while the row is as it was.
+void guard_by_row(Transaction& transaction, Table table, Bytes key);
 
 // For a binding that runs an update's body on another thread than the update. While the result lives, the caller's thread is in
 // that body.
@@ -37,7 +53,25 @@ std::shared_ptr<void> enter_lent_body(Database& database, bool is_rerun);
 // True if a commit from this thread would be refused, as one from inside a body.
 bool is_in_body(Database& database);
 
+// Tells the states that one handle sees apart. Unlike Snapshot::point it has no nonce, and so seldom reads a page.
+struct DataVersion {
+  Point point;
+  Position rewritten_at = 0;  // when this node last took commits back
+  bool operator==(const DataVersion&) const = default;
+};
+DataVersion data_version_of(const Snapshot& snapshot);
+
+// How many rows the cursor's range has. It goes leaf by leaf where it can, and calls `go_on` now and then, which may throw.
+uint64_t count_rows(Cursor& cursor, const std::function<void()>& go_on);
+
+// Steps on, more cheaply than row by row, until `visit` returns false or the rows end. That must not use the transaction.
+// Returns whether it ended on a row. If it throws, use none of the rows that it gave, since those reads are not validated.
+bool step_while(Cursor& cursor, bool is_backward, const std::function<bool(Bytes key, Bytes value)>& visit);
+
 // False under a filter, which may kill for a system call that it does not expect.
 bool may_make_unusual_calls();
+
+// The memory of the machine, or of the container that this process is in. It reads several files.
+uint64_t usable_memory_bytes();
 
 }  // namespace wharf

@@ -4,6 +4,7 @@
 // belongs to an inherited engine is left exactly as it is: it is never used, and never destroyed.
 #pragma once
 
+#include "txn/commit.h"
 #include "txn/engine.h"
 #include "txn/workspace_cursor.h"
 #include "wharf/wharf.h"
@@ -53,6 +54,9 @@ struct [[gnu::visibility("hidden")]] Snapshot::State {
     end();
   }
 
+  static const std::shared_ptr<State>& behind(const Snapshot& snapshot) {
+    return snapshot.state_;
+  }
   // Ends its use through handles and cursors. The workspace is left as it is.
   void close() noexcept;
   // Rolls back and lets go of the workspace and the database.
@@ -73,6 +77,9 @@ struct [[gnu::visibility("hidden")]] Cursor::State {
     detach();
   }
 
+  static const std::unique_ptr<State>& behind(Cursor & cursor) {
+    return cursor.state_;
+  }
   void detach() noexcept;
 
   Snapshot::State* owner;  // null once its transaction has ended
@@ -83,6 +90,8 @@ struct [[gnu::visibility("hidden")]] Cursor::State {
     txn::WorkspaceCursor cursor;
   };
 };
+
+Ticket commit_and_end(const std::shared_ptr<Snapshot::State>& state, txn::Wait wait);
 
 // `what` is the name of a public class.
 [[noreturn]] void fail_ended(const char* what);

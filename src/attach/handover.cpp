@@ -15,6 +15,7 @@ using platform::Door;
 using platform::File;
 using platform::Holder;
 using platform::LockKind;
+using platform::Tripwire;
 
 // Each memory has a range of the members' and of the newcomers' bytes, in which a holder takes a byte that follows from its address.
 constexpr ByteRange member_bytes = Door::member_bytes;
@@ -71,6 +72,7 @@ std::optional<SessionHeader> read_session_header(const File& memory) {
 }
 
 void Handover::make_memory() {
+  sign_ = {};
   memory_ = Door::make_memory(main_.path());
 }
 
@@ -111,12 +113,17 @@ void Handover::show_address() const {
   main_.try_lock(holder_bytes.offset + Door::own_address(memory()).pack(), 1, LockKind::exclusive);
 }
 
+void Handover::show_tripwire() {
+  if (tripwire_ && sign_.data() == nullptr) sign_ = tripwire_->show_to_holders_of(memory());
+}
+
 void Handover::take_members_byte() const {
   if (!try_take_byte(main_, member_bytes, memory()))
     fail(Errc::busy, main_.path(), "another program has locked the file");
 }
 
 void Handover::become_member() {
+  show_tripwire();
   take_members_byte();
   main_.unlock(newcomer_bytes.offset, newcomer_bytes.size);
   mappings_keep_locks_ = main_.mappings_keep_locks();
@@ -132,35 +139,53 @@ void Handover::offer_memory() {
   if (came_without_socket_) reached("door.has_no_name");
 }
 
-bool Handover::try_accept(std::optional<File> memory, const IsVouchedFor& is_vouched_for) {
+bool Handover::try_accept(std::optional<File> memory, const IsVouchedFor& is_vouched_for,
+                          const LookAtGiver& look) {
   if (!memory || !is_a_writers(*memory)) return false;
   const std::optional<SessionHeader> header = read_session_header(*memory);
   if (!header || !is_vouched_for(*header)) return false;
+  const std::optional<Tripwire::State> seen = look(*memory);
+  if (!seen) return false;
   reached("open.accepts_memory");
   memory_ = std::move(memory);
+  givers_tripwire_ = *seen;
+  sign_ = {};
+  if (seen == Tripwire::State::intact) show_tripwire();
   show_address();  // first, so that a first opener can reach every memory that it must end
   return try_take_byte(main_, newcomer_bytes, *memory_);
 }
 
 bool Handover::try_fetch(platform::Nanos patience, const IsVouchedFor& is_vouched_for) {
   reached("open.knocks");
-  if (uses_socket_ && try_accept(door().knock(patience), is_vouched_for)) {
+  const auto as_answered = [&](const File& /*memory*/) { return door().answerers_tripwire(); };
+  if (uses_socket_ && try_accept(door().knock(patience), is_vouched_for, as_answered)) {
     door().share_socket();
     came_without_socket_ = false;
     return true;
   }
   came_without_socket_ = uses_socket_;
   reached("open.unanswered");
+  // One that shows no tripwire is the last resort, since the joiner must then read much of the file.
+  std::optional<Holder> last_resort;
   const auto gives_it = [&](const Holder& holder) {
-    return try_accept(Door::take_from(holder, main_.path()), is_vouched_for);
+    return try_accept(Door::take_from(holder, main_.path()), is_vouched_for, [&](const File& memory) {
+      const Tripwire::State seen = sometimes("open.sees_no_tripwire")
+                                       ? Tripwire::State::unknown
+                                       : Tripwire::look_in(holder.process, memory);
+      if (seen == Tripwire::State::unknown) last_resort = holder;
+      return seen == Tripwire::State::unknown ? std::nullopt : std::optional(seen);
+    });
   };
   // The program may have closed that descriptor, while the door's thread has another. Most of a crowd show no address.
   // And where locks cannot be parked, a dead member's child may keep its session from ending.
   const auto has_it_elsewhere = [&](const Holder& holder) { return Door::search(holder, gives_it); };
-  return find_holder(gives_it) || find_holder(has_it_elsewhere) ||
-         (patience == patience_max &&
-          main_.find_lock(member_bytes.offset, member_bytes.size, LockKind::shared) &&
-          Door::search(std::nullopt, gives_it));
+  if (find_holder(gives_it) || find_holder(has_it_elsewhere)) return true;
+  if (patience < patience_max) return false;
+  if (main_.find_lock(member_bytes.offset, member_bytes.size, LockKind::shared) &&
+      Door::search(std::nullopt, gives_it))
+    return true;
+  return last_resort && try_accept(Door::take_from(*last_resort, main_.path()), is_vouched_for,
+                                   [](const File& /*memory*/) { return Tripwire::State::unknown; });
 }
 
 // A newcomer may sleep with an earlier session's memory. It is in the way only if there is no member, and it is out of reach.
@@ -178,6 +203,7 @@ std::optional<std::string> Handover::name_a_holder() const {
 
 void Handover::let_go() noexcept {
   door_.reset();
+  sign_ = {};
   memory_.reset();
   is_answering_.store(0);
 }
@@ -193,7 +219,7 @@ void Handover::note_who_keeps_locks() {
 void Handover::try_answer() noexcept {
   const std::lock_guard lock(mutex_);
   if (!should_answer()) return;
-  if (!main_.errors().attempt("door.answer", [&] { door().answer(memory()); }))
+  if (!main_.errors().attempt("door.answer", [&] { door().answer(memory(), tripwire_.value()); }))
     return reached("door.has_no_thread");  // it is tried again
   has_answered_ = true;
   is_answering_.store(1);
@@ -229,7 +255,7 @@ bool Handover::try_borrow_locks(const File& log, bool is_crowded) {
   int addresses = 0;
   const auto are_enough = [&](const Holder& /*holder*/) { return ++addresses == addresses_wanted; };
   if (!is_answering() || !(sometimes("open.borrows_locks") ||
-                           (is_crowded && !platform::program_has_threads() && find_holder(are_enough))))
+                           (is_crowded && find_holder(are_enough) && !platform::program_has_threads())))
     return false;
   return door().borrow(log, mending_patience);
 }
@@ -285,7 +311,7 @@ void Handover::mend_door() {
     }
   }
   if (!has_socket) reached("door.has_no_name");
-  door().answer(memory());
+  door().answer(memory(), tripwire_.value());
   reached("door.mended");
 }
 

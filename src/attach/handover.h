@@ -23,7 +23,9 @@ class Handover {
   static constexpr platform::ByteRange newcomer_bytes{uint64_t{27} << 58, platform::Door::member_bytes.size};
 
   // `main` must be open for writing whenever a method but the first two is called.
-  Handover(const platform::File& main, bool uses_socket) : main_(main), uses_socket_(uses_socket) {}
+  // The handle's `tripwire` is laid before it asks for the memory or offers it, and stays until let_go.
+  Handover(const platform::File& main, const std::optional<platform::Tripwire>& tripwire, bool uses_socket)
+      : main_(main), tripwire_(tripwire), uses_socket_(uses_socket) {}
 
   const platform::File& memory() const { return *memory_; }
   void make_memory();  // for a first opener, or a handle that shares nothing
@@ -34,6 +36,8 @@ class Handover {
   void offer_memory();  // for a first opener, before it vouches
   // For a joiner. False if nobody has handed over a session's memory yet. It waits for `patience` at most.
   bool try_fetch(platform::Nanos patience, const IsVouchedFor& is_vouched_for);
+  // That of whoever had the memory, at a moment after this handle's was laid. So if it is intact, this handle's is as good.
+  platform::Tripwire::State givers_tripwire() const { return givers_tripwire_; }
   void become_member();  // once the joiner is attached
   // Any but this handle that shows where it keeps a memory.
   std::optional<platform::Holder> find_holder(
@@ -75,15 +79,21 @@ class Handover {
  private:
   bool is_a_writers(const platform::File& memory) const;
   void show_address() const;
+  void show_tripwire();
   void take_members_byte() const;
-  bool try_accept(std::optional<platform::File> memory, const IsVouchedFor& is_vouched_for);
+  using LookAtGiver = std::function<std::optional<platform::Tripwire::State>(const platform::File& memory)>;
+  bool try_accept(std::optional<platform::File> memory, const IsVouchedFor& is_vouched_for,
+                  const LookAtGiver& look);
   platform::Door& door();
   void mend_door();
   void note_who_keeps_locks();
 
   const platform::File& main_;
+  const std::optional<platform::Tripwire>& tripwire_;
   const bool uses_socket_;
   std::optional<platform::File> memory_;
+  platform::Tripwire::State givers_tripwire_ = platform::Tripwire::State::unknown;
+  platform::Mapping sign_;  // to the tripwire, once that is known to be as good as any
   bool came_without_socket_ = false;
   bool mappings_keep_locks_ = true;
   Atomic<uint32_t> is_answering_{}, locks_are_kept_{}, keeps_description_{};

@@ -58,6 +58,7 @@ class PageRef {
   explicit operator bool() const { return frame_ != nullptr; }
   const char* body() const { return frame_->bytes + sizeof(PageHeader); }
   PageId id() const { return load<PageId>(frame_->bytes + offsetof(PageHeader, id)); }
+  uint64_t checksum() const { return load<uint64_t>(frame_->bytes + offsetof(PageHeader, checksum)); }
   LogPosition stamp() const { return load<LogPosition>(frame_->bytes + offsetof(PageHeader, stamp)); }
 
  private:
@@ -129,6 +130,18 @@ struct Scratch {
   alignas(8) std::array<char, 8 << 10> cells;
 };
 
+// See PageEditor::try_append. Neither word is 0, and zeros follow the last item of a page.
+using ListItem = std::array<uint64_t, 2>;
+
+inline uint32_t count_list_items(const char* body, uint32_t body_bytes) {
+  uint32_t low = 0;
+  for (uint32_t high = body_bytes / sizeof(ListItem); low < high;) {
+    const uint32_t middle = (low + high) / 2;
+    load<uint64_t>(body + middle * sizeof(ListItem)) != 0 ? low = middle + 1 : high = middle;
+  }
+  return low;
+}
+
 // The same, with changes on top. Only the 8-byte words that change are logged, so move few bytes.
 // A body returned here stays at its address until the editor ends. Later reads see it as it changes;
 // a PageRef taken before the page's first edit keeps the old version.
@@ -137,6 +150,16 @@ class PageEditor : public PageReader {
   virtual char* edit(PageId id) = 0;
   // A body of zeros, whatever the page held before and even if it was never written.
   virtual char* create(PageId id) = 0;
+  // For a *list page*: one that was created with an item, and since then has only gained items by this call. It puts the item
+  // after the last, or returns false if the page is full. The commit must then leave the page alone.
+  virtual bool try_append(PageId id, const ListItem& item) {
+    const uint32_t count = count_list_items(read(id).body(), body_bytes());
+    if (count == body_bytes() / sizeof item) return false;
+    store(edit(id) + count * sizeof item, item);
+    return true;
+  }
+  // Whether it is known, without reading it, that neither this commit nor any from that position on has changed the page.
+  virtual bool is_unchanged_since(PageId /*id*/, LogPosition /*position*/) const { return false; }
   // A hint: whether reading the page would probably need no disk.
   virtual bool is_at_hand(PageId /*id*/) const { return true; }
   // How many more pages this commit can take. Going past it throws EditorFull.

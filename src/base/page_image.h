@@ -2,8 +2,6 @@
 #pragma once
 
 #include <algorithm>
-#include <bit>
-#include <vector>
 
 #include "base/checksum.h"
 #include "base/page.h"
@@ -51,33 +49,31 @@ inline bool is_marked_lost(ByteSpan page, PageId id) {
   return header.id == id && header.stamp == no_position && header.checksum == ~page_checksum(page, id);
 }
 
-// Stamps a page again without reading its body. A CRC is linear, so each bit of the stamp flips fixed bits of it.
-class Restamper {
+// Works out a page's next checksum from the words that change.
+class PageChange {
  public:
-  explicit Restamper(size_t page_bytes) {
-    std::vector<char> page(page_bytes);
-    const uint64_t of_zeros = page_checksum(page, 0);
-    for (size_t bit = 0; bit < flips_.size(); ++bit)
-      flips_[bit] = stamp_page(page, 0, LogPosition{uint64_t{1} << bit}) ^ of_zeros;
-  }
+  explicit PageChange(size_t page_bytes) : body_bytes_(page_bytes - sizeof(PageHeader)) {}
 
-  // Of a page whose stamp changes, and nothing else.
-  uint64_t checksum_after(uint64_t before, LogPosition from, LogPosition to) const {
-    for (uint64_t bits = number_of(from) ^ number_of(to); bits != 0; bits &= bits - 1)
-      before ^= flips_[std::countr_zero(bits)];
-    return before;
+  void add(size_t offset_in_body, const char* before, ByteSpan after) {
+    change_.add(before, after, body_bytes_ - offset_in_body - after.size());
   }
-
-  // `old` is a header that stamp_page gave to the same body.
-  uint64_t stamp(MutableBytes page, PageHeader old, LogPosition stamp) const {
-    old.checksum = checksum_after(old.checksum, old.stamp, stamp);
-    old.stamp = stamp;
-    store(page.data(), old);
-    return old.checksum;
+  uint64_t checksum_after(uint64_t before, LogPosition old_stamp, LogPosition new_stamp) const {
+    ChecksumChange all = change_;
+    all.add(bytes_of(old_stamp).data(), bytes_of(new_stamp), body_bytes_);
+    return all.applied_to(before);
   }
 
  private:
-  std::array<uint64_t, 64> flips_{};
+  size_t body_bytes_;
+  ChecksumChange change_;
 };
+
+// Stamps a page again without reading its body. `old` is a header that stamp_page gave to the same body.
+inline uint64_t restamp_page(MutableBytes page, PageHeader old, LogPosition stamp) {
+  old.checksum = PageChange(page.size()).checksum_after(old.checksum, old.stamp, stamp);
+  old.stamp = stamp;
+  store(page.data(), old);
+  return old.checksum;
+}
 
 }  // namespace wharf

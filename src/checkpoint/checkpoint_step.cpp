@@ -3,13 +3,16 @@
 #include <utility>
 
 #include "base/hooks.h"
+#include "base/scope_exit.h"
 #include "checkpoint/doubtful_blocks.h"
 #include "checkpoint/mirrors.h"
 #include "checkpoint/pace.h"
 #include "checkpoint/retention.h"
 #include "checkpoint/room.h"
+#include "files/fresh_copy.h"
 #include "log/bad_blocks.h"
 #include "shared/snapshots.h"
+#include "shared/waiter.h"
 
 namespace wharf {
 namespace {
@@ -146,17 +149,6 @@ void CheckpointStep::inspect(std::span<const Copies> places) {
   }
 }
 
-void CheckpointStep::before_part(uint32_t block, ByteSpan bytes) {
-  if (sample_ && sample_->block < block) return;
-  Replaced old{block};
-  if (!try_read(file(), grid().offset_of_block(block), old.bytes)) return;
-  const auto differs_at = [&](size_t offset) {
-    return offset < bytes.size() && !std::ranges::equal(old.bytes, bytes.subspan(offset, old.bytes.size()));
-  };
-  // Zeros count only if the next sector has them too.
-  if (differs_at(0) && (!all_zeros(old.bytes) || differs_at(physical_sector_bytes))) sample_ = old;
-}
-
 // A sync for each nap would cost the commits more than the nap gains. What a power cut must not find unsynced is a new block
 // of the file's extents, and that shows in its disk space.
 void CheckpointStep::await_next_request() {
@@ -180,7 +172,7 @@ void CheckpointStep::overwrite(Extent blocks, ByteSpan bytes) {
       if (!space_before_growth_) space_before_growth_ = tools_.writer.status().allocated;
     }
     reached("checkpoint.before_write");
-    check_not_overwritten(region_, tools_.files);
+    before_writing(region_, tools_.files);
     write_or_shun(offset + done, part);
     check_write_before(offset + done, part);
     done += part.size();
@@ -238,7 +230,7 @@ CheckpointStep::Punch CheckpointStep::punch(Extent blocks) {
   bool is_gone = false;
   const bool was_tried = give_back(blocks, [&] {
     reached("compact.before_punch");
-    check_not_overwritten(region_, tools_.files);
+    before_writing(region_, tools_.files);
     is_gone = region_.errors().attempt("checkpoint.give_back", [&] {
       tools_.writer.discard(grid().offset_of_block(blocks.first), grid().offset_of_block(blocks.count));
     });
@@ -247,9 +239,12 @@ CheckpointStep::Punch CheckpointStep::punch(Extent blocks) {
 }
 
 bool CheckpointStep::truncate(uint32_t blocks) {
+  if (!tools_.marks.is_marked_in_use())
+    sync_with_tally();  // which voids a closed mark's length (files/short_file.h)
+  const ScopeExit wake([&]() noexcept { Waiter::wake_all(region_->for_checkpoints); });
   return give_back({blocks, UINT32_MAX - blocks}, [&] {
     reached("compact.before_truncate");
-    check_not_overwritten(region_, tools_.files);
+    before_writing(region_, tools_.files);
     tools_.writer.truncate(grid().offset_of_block(blocks));
   });
 }
@@ -266,7 +261,7 @@ void CheckpointStep::sync_with_tally() {
     const Announcement announcement(tools_.slot.pages, header_block.pack());
     tools_.fence.check();
     reached("checkpoint_step.before_tally");
-    check_not_overwritten(region_, tools_.files);
+    before_writing(region_, tools_.files);
     tools_.writer.write(tally_offset, bytes_of(tally));
   }
   check_is_still_there(last_written_);
@@ -283,8 +278,8 @@ void CheckpointStep::publish(const Deadline& deadline, const std::function<bool(
   if (!is_tight()) renew_mirrors(*this, tools_.pages);
   const RootRef ref = write_root();
   sync_with_tally();
-  if (sample_ && keeps(sample_->block)) leave_sample(region_, ref, *sample_);
   reached("checkpoint.before_reset");
+  check_not_overwritten(region_, tools_.files);
   tools_.alone ? tools_.marks.name_root(ref, root()) : log_root(ref, deadline, is_allowed);
   raise_horizon();
 }

@@ -113,7 +113,6 @@ class CheckpointStep final : public RootWriter {
   bool call_announced(Extent blocks, const std::function<void()>& call);
   void make_room(uint32_t end) override;
   void inspect(std::span<const Copies> places) override;
-  void before_part(uint32_t block, ByteSpan bytes) override;
   void log_root(const RootRef& ref, const Deadline& deadline, const std::function<bool()>& is_allowed);
 
   StepTools& tools_;
@@ -124,7 +123,6 @@ class CheckpointStep final : public RootWriter {
   std::optional<uint64_t>
       space_before_growth_;  // the file's, if new blocks have been written since the last sync
   std::optional<Written> last_written_;
-  std::optional<Replaced> sample_;
   bool drops_pages_ = false;
   bool tally_may_go_back_ = false;  // since an earlier holder has yet to write its own
 };

@@ -27,8 +27,8 @@ class GroupReader {
   // With `run_level`, the bundles after it in that run are likely to be wanted too.
   [[nodiscard]] bool prepend_versions(const Part& bundle, uint32_t group, uint64_t pages,
                                       GroupVersions& versions, std::optional<uint32_t> run_level = {});
-  // `into` has room for each page of the group, by its index. The others become zeros, and damaged ones are
-  // left as they were read.
+  // `into` has room for each page of the group, by its index. The others are not touched, and damaged ones are
+  // left as they were read, if they were.
   [[nodiscard]] bool read_pages(const Part& image, uint32_t group, uint64_t pages, MutableBytes into);
 
  private:

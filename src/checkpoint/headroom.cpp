@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "checkpoint/reserve.h"
+#include "files/short_file.h"
 #include "log/segments.h"
 #include "store/root.h"
 
@@ -25,9 +26,9 @@ uint64_t headroom_bytes_for(uint32_t page_bytes, uint32_t segment_bytes, PageId 
 
 // A call that fails may keep what it got, and so leave no room for the file's name.
 uint64_t allocate_first_reserve(const platform::File& file) {
+  const FileHeader header = read_file_header(file).value();
   uint64_t full_size = 0;
   file.errors().attempt("checkpoint.reserve", [&] {
-    const FileHeader header = read_file_header(file).value();
     const Grid grid(header.identity.page_bytes, header.identity.segment_bytes);
     const Root root = read_root(file, grid, header.closed.root).value();
     const uint64_t bytes =
@@ -40,6 +41,7 @@ uint64_t allocate_first_reserve(const platform::File& file) {
     const uint64_t room = std::max(file.disk_room(), bytes_for_a_name) - bytes_for_a_name;
     if (room >= bytes / 2) file.allocate(grid.offset_of_block(root.end), std::min(room, bytes));
   });
+  set_closed_length(file, header, measure_length(file, header));
   return full_size;
 }
 
@@ -61,8 +63,9 @@ platform::ByteRange headroom_range(const Region& region, const FileSet& files) {
           headroom_bytes(region)};
 }
 
-void allocate_headroom(const platform::File& file, platform::ByteRange range) {
-  for (uint64_t at = range.offset, step = range.size; at < range.end() && step >= cache_page_bytes;) {
+bool allocate_headroom(const platform::File& file, platform::ByteRange range) {
+  uint64_t at = range.offset;
+  for (uint64_t step = range.size; at < range.end() && step >= cache_page_bytes;) {
     const uint64_t bytes = std::min(step, range.end() - at);
     if (caught([&] { file.allocate(at, bytes); }, Errc::no_space)) {
       step = std::bit_floor(bytes - 1);
@@ -70,6 +73,11 @@ void allocate_headroom(const platform::File& file, platform::ByteRange range) {
       at += bytes;
     }
   }
+  return at == range.end();
+}
+
+void allocate_headroom_if_roomy(const platform::File& file, platform::ByteRange range) {
+  if (file.disk_room() >= range.size + roomy_disk_bytes) allocate_headroom(file, range);
 }
 
 platform::ByteRange lend_headroom_for_names(const platform::File& file, const FileHeader& header) {

@@ -8,7 +8,7 @@
 
 namespace wharf {
 
-// For a restored or upgraded file that is whole, and that nobody can open yet. It adds the headroom too, if the disk has room.
+// For a restored or upgraded file that is whole, and that nobody can open yet. It adds the headroom too, if the disk has room, and notes the length.
 // Returns the size that the file has with all of both.
 uint64_t allocate_first_reserve(const platform::File& file);
 // For the first opener of a closed file: lets the log put off its reserve, if the file has its headroom (log/segments.h).
@@ -17,7 +17,9 @@ void count_on_headroom(const Region& region, const FileSet& files);
 uint64_t headroom_bytes(const Region& region);
 // Where the last closer allocates it. That harms nothing, however late it comes.
 platform::ByteRange headroom_range(const Region& region, const FileSet& files);
-void allocate_headroom(const platform::File& file, platform::ByteRange range);  // or as much of it as fits
+// As much of it as fits. Returns whether that is all.
+bool allocate_headroom(const platform::File& file, platform::ByteRange range);
+void allocate_headroom_if_roomy(const platform::File& file, platform::ByteRange range);
 // For the first opener of a closed file, where a full disk takes not even an empty log. It frees the end of the headroom, and
 // returns that range, which is to be allocated again once the side files are there.
 platform::ByteRange lend_headroom_for_names(const platform::File& file, const FileHeader& header);

@@ -17,7 +17,7 @@ inline constexpr uint32_t run_count = level_count - 1;
 enum class Effort {
   full,
   brisk,    // the sweep has fallen behind: it does as much, but reads ahead, and so may write in short bursts
-  hurried,  // commits are being delayed: bundles may also take a larger share
+  hurried,  // commits are being delayed by milliseconds: bundles may also take a larger share
   least,    // the last handle is closing: they are not merged either, but go in the last level
 };
 

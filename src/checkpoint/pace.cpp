@@ -68,6 +68,10 @@ Pacing pace(const Load& load) {
               static_cast<Nanos>(easy_patience - (easy_patience - urgent_patience) * (urgent ? 1 : excess))};
 }
 
+bool is_overloaded(const Pacing& pacing) {
+  return static_cast<double>(pacing.delay) >= base_delay;
+}
+
 bool needs_newcomer(const Load& load, const Pacing& pacing) {
   return load.awaited || pacing.delay > 0 || pacing.share_due > load.swept + lag_for_newcomer;
 }

@@ -50,6 +50,7 @@ PageId pages_that_fit(const Region& region, const FileSet& files, PageId before)
 
 void check_quorum_has_room(const Region& region, std::span<const PageId> created, bool is_for_erase) {
   if (!created.empty() && is_past_quorums_room(region, std::ranges::max(created), is_for_erase)) {
+    region->node.quorum_refusals.add(1);
     fail<QuorumLacksSpace>(
         Errc::no_space, region.path(),
         "cannot grow, since too few of its quorum's hosts have room; free some disk space on them");

@@ -53,6 +53,7 @@ class ZoneWriter {
  private:
   Line& line_of(uint32_t group);
   bool must_stay(const Part& bundle) const;
+  MutableBytes room_for_pages();
   MutableBytes blank_pages();
   MutableBytes page_at(uint32_t index);
   void join(GroupVersions& versions);

@@ -36,7 +36,9 @@ class PendingCommit {
   virtual bool is_quick() { return false; }
   // Whether, if it is not, it sleeps in the queue. The steps of long work do not: others wait for the whole.
   virtual bool queues() const { return false; }
-  virtual bool is_batch() const { return false; }   // of quick ones
+  virtual bool is_batch() const { return false; }  // of quick ones
+  // Whether a batch is built again and again while it waits. That shortens its turn, but an applier has others waiting for it.
+  virtual bool keeps_up() const { return true; }
   virtual bool will_wait() const { return false; }  // for its flush
   virtual Committer& committer() = 0;               // `prepare` may change it
   // Up to what size its staging buffer is widened, to spare it a wait for a flush. A deferred commit has no limit of its own.

@@ -47,6 +47,7 @@ class ExclusiveGate {
   bool confirm();
   void release() noexcept;
 
+  bool is_held() const { return held_as_ != 0; }  // by this lane
   bool closed_to_me() const {
     const uint64_t holder = region_->gate.holder.load();
     if (held_as_ != 0 && holder != held_as_) fail_taken_for_dead();

@@ -34,11 +34,10 @@ void RollbackWatch::start(const Region& region) {
   region->history.looked_at.store(platform::uptime());
 }
 
-uint64_t RollbackWatch::checked_tag(const Region& region) {
+void RollbackWatch::look(const Region& region) {
   const platform::Nanos uptime = platform::uptime();
   check_clock(region, uptime);
   check_generation(region, uptime);
-  return region->history.epoch.load();
 }
 
 // Processes can disagree on the setting for good, as when one runs under libfaketime. So each compares it with the session's

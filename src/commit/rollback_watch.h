@@ -20,8 +20,7 @@ class RollbackWatch {
  public:
   static void start(const Region& region);  // for a first opener
 
-  // The tag for a commit that is built on a head that has just been read. So no commit follows one with a later tag.
-  uint64_t checked_tag(const Region& region);
+  void look(const Region& region);  // before each try of a commit reads the tag
 
  private:
   void check_clock(const Region& region, platform::Nanos uptime);

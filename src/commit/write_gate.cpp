@@ -51,14 +51,26 @@ void WriteGate::await_open(Tenure began_in, const Deadline& deadline) const {
   }
 }
 
+// A process that commits once sees no time pass, so its first look goes by others' first looks. Only the date is the same in
+// every time namespace.
+platform::Nanos WriteGate::time_unanswered(LogPosition released) const {
+  const platform::Nanos now = platform::now();
+  const bool is_first_look = unanswered_.since() == 0;
+  const platform::Nanos own = unanswered_.unchanged_for(number_of(released), now);
+  if (!is_first_look) return own;
+  const platform::FileTime date = platform::file_time_now();
+  node_.unanswered_since.raise({released + 1, date});
+  const auto [position, since] = node_.unanswered_since.load();
+  return position == released + 1 ? date - since : own;
+}
+
 bool WriteGate::is_tail_too_long() const {
   if (!has_tail(region_)) return false;
   const CommitNumber durable = region_->flush.durable.point().commit;
   const LogPoint answered = node_.released.point();
   const LogPosition released = answered.position;
   // Nobody need be waiting for deferred commits.
-  if (durable > answered.commit &&
-      unanswered_.unchanged_for(number_of(released), platform::now()) >= quorum_stall_time)
+  if (durable > answered.commit && time_unanswered(released) >= quorum_stall_time)
     node_.stalled_at.raise(released + 1);
   const uint64_t cap = uint64_t{region_.header().segments_cap} * region_.header().segment_bytes;
   return node_.stalled_at.load() > released || log_.distance(released, region_->log.indexed.load()) >

@@ -44,6 +44,7 @@ class WriteGate {
 
  private:
   enum State : uint64_t { shut, open, banned, held, states };
+  platform::Nanos time_unanswered(LogPosition released) const;
   void set(Tenure tenure, State state) const;
 
   const Log& log_;

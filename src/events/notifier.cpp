@@ -37,8 +37,12 @@ class TicketWatch final : public ops::Watch {
 // A watch cannot begin before its starting point is confirmed.
 class LaterWatch final : public ops::Watch {
  public:
-  LaterWatch(Database& database, Handle& handle, Position after, MakeWatch make)
-      : database_(database), handle_(handle), after_(after), make_(std::move(make)) {}
+  LaterWatch(Database& database, Handle& handle, const ops::WatchStart& start, MakeWatch make)
+      : database_(database),
+        handle_(handle),
+        start_(start),
+        after_(start.position()),
+        make_(std::move(make)) {}
 
   Change catch_up() override {
     if (!watch_) {
@@ -49,7 +53,8 @@ class LaterWatch final : public ops::Watch {
         return {Change::Kind::none, number_of(seen)};
       watch_ = make_(ops::position_for(database_, after_));
     }
-    return watch_->catch_up();
+    const Change change = start_.judge(watch_->catch_up());
+    return change ? start_.give_out(change) : change;
   }
   std::span<const PageId> telltales() const override {
     return watch_ ? watch_->telltales() : std::span<const PageId>();
@@ -61,6 +66,7 @@ class LaterWatch final : public ops::Watch {
  private:
   Database& database_;
   Handle& handle_;
+  ops::WatchStart start_;
   Position after_;
   MakeWatch make_;
   std::unique_ptr<ops::Watch> watch_;
@@ -83,8 +89,8 @@ struct [[gnu::visibility("hidden")]] Notifier::State {
     return wait;
   }
 
-  uint64_t begin_after(Position after, MakeWatch make) {
-    return begin(std::make_shared<LaterWatch>(database, handle, after, std::move(make)));
+  uint64_t begin_after(const ops::WatchStart& start, MakeWatch make) {
+    return begin(std::make_shared<LaterWatch>(database, handle, start, std::move(make)));
   }
 
   void cancel(uint64_t wait) {
@@ -143,13 +149,13 @@ uint64_t Notifier::expect_durable(Ticket ticket) {
 
 uint64_t Notifier::expect_commit(Position after) {
   State& state = live(state_);
-  return state.begin_after(after,
+  return state.begin_after({state.handle, after},
                            [&state](LogPosition from) { return ops::watch_commits(state.handle, from); });
 }
 
 uint64_t Notifier::expect_change(Table table, const Range& keys, Position after) {
   State& state = live(state_);
-  return state.begin_after(after, [&state, table, keys](LogPosition from) {
+  return state.begin_after({state.handle, after, table, keys}, [&state, table, keys](LogPosition from) {
     return ops::watch_rows(state.handle, table, keys, from);
   });
 }

@@ -1,6 +1,7 @@
 #include "files/file_checks.h"
 
 #include "base/hooks.h"
+#include "files/fresh_copy.h"
 
 namespace wharf {
 namespace {
@@ -41,8 +42,10 @@ void FileChecks::before_ordering(bool has_rows) {
   } else if (region_->log.head.key() <= region_->flush.durable.load() && !is_busy()) {
     files_.check_names();
   }
-  if (last != period && region_->marks.tended_in.compare_exchange(last, period))
+  if (last != period && region_->marks.tended_in.compare_exchange(last, period)) {
     files_.main().touch(tending_interval);
+    claim_changes(region_, files_);  // that, and the flushes' notes
+  }
 }
 
 void FileChecks::in_flush(const std::optional<platform::FileStatus>& log) noexcept {

@@ -1,12 +1,15 @@
 #include "files/overwriting.h"
 
-#include "log/bad_blocks.h"
+#include <vector>
+
+#include "base/hooks.h"
 #include "store/root.h"
 
 namespace wharf {
 namespace {
 
 constexpr int tally_count_bits = 32;  // the session's tag is above them
+constexpr uint64_t kept_cached_bytes = 64 << 20;
 
 bool has_reached(uint64_t tally, uint64_t stored) {
   return stored == 0 || (tally >= stored && tally >> tally_count_bits == stored >> tally_count_bits);
@@ -21,29 +24,6 @@ bool lacks_tally(const Region& region, const platform::File& file) {
     if (has_reached(tally, stored)) return false;
     if (std::exchange(last, tally) == tally) return true;
   }
-}
-
-uint64_t digest_of(const Replaced& sample, const RootRef& root) {
-  return checksum(bytes_of(sample), root.checksum);
-}
-
-bool starts_with_zeros(const platform::File& file, uint64_t offset) {
-  decltype(Replaced::bytes) bytes{};
-  return try_read(file, offset, bytes) && all_zeros(bytes);
-}
-
-// Any other bytes there are damage, which must not stop the session, and so is one sector of zeros.
-// The block is reused only after the next root is installed.
-bool has_replaced_bytes(const Region& region, const platform::File& file) {
-  const RootRef root = newest_root(region);
-  const MarkState::Sample& sample = region->marks.samples[root.serial % 2];
-  Replaced found{static_cast<uint32_t>(sample.block.load())};
-  const uint64_t offset = grid_of(region).offset_of_block(found.block);
-  const auto matches = [&] { return digest_of(found, root) == sample.digest.load(); };
-  return found.block != 0 && !caught([&] { file.read_unchecked(offset, found.bytes); }, Errc::io) &&
-         matches() && try_read(file, offset, found.bytes) && matches() &&
-         (!all_zeros(found.bytes) || starts_with_zeros(file, offset + physical_sector_bytes)) &&
-         newest_root(region).serial == root.serial;
 }
 
 // It verifies no checksum, so the answer no proves nothing.
@@ -76,12 +56,53 @@ bool lacks_newest_root(const Region& region, const platform::File& file) {
   return !read_root(file, grid_of(region), ref) && newest_root(region).serial == ref.serial;
 }
 
+// Others may be writing the file. So a block counts only if the cache had the same bytes before and after the disk was read.
+bool disk_lacks_part_of(const platform::File& file, platform::ByteRange range) {
+  constexpr uint64_t block_bytes = 4 << 10, piece_bytes = 1 << 20;
+  const auto cached = [&](uint64_t offset, uint64_t size) {
+    std::vector<char> bytes;
+    unrecorded(
+        "the cache then lacks them too",
+        [&] {
+          std::vector<char> room(size);
+          room.resize(file.read_unchecked(offset, room));
+          bytes = std::move(room);
+        },
+        Errc::io);
+    return bytes;
+  };
+  for (uint64_t piece = range.offset; piece < range.end(); piece += piece_bytes) {
+    if (const std::vector all = cached(piece, piece_bytes);
+        !all.empty() && file.reads_directly_as(piece, all))
+      continue;
+    for (uint64_t at = piece; at < std::min(piece + piece_bytes, range.end()); at += block_bytes) {
+      const std::vector block = cached(at, block_bytes);
+      if (!file.reads_directly_as(at, block) && cached(at, block_bytes) == block) return true;
+    }
+  }
+  return false;
+}
+
+bool may_cache_what_the_disk_lacks(const platform::File& file) {
+  if (file.file_system() == platform::FileSystemKind::memory) return false;
+  const uint64_t size = file.status().size;
+  if (size > kept_cached_bytes) file.drop_cached(kept_cached_bytes, size - kept_cached_bytes);
+  return std::ranges::any_of(file.cached_ranges({0, size}),
+                             std::bind_front(disk_lacks_part_of, std::cref(file)));
+}
+
 }  // namespace
+
+bool notice_truncation(const Region& region, const FileSet& files) noexcept {
+  if (!files.was_truncated()) return false;
+  region->marks.overwritten.store(1);
+  return true;
+}
 
 // A header that is damaged, or of no format that we know, would keep out a later open just as another's does.
 void notice_overwriting(const Region& region, const FileSet& files) {
   const platform::File& file = files.main_reader();
-  if (has_replaced_bytes(region, file)) return region->marks.overwritten.store(1);
+  if (notice_truncation(region, files)) return;
   bool is_own = false;
   unrecorded(
       "the root has a second copy", [&] { is_own = looks_like_own_file(region, file); }, Errc::io);
@@ -96,15 +117,19 @@ void notice_overwriting(const Region& region, const FileSet& files) {
   if (!is_own) region->marks.overwritten.store(1);
 }
 
+void check_as_newcomer(const Region& region, const FileSet& files, platform::Tripwire::State older) {
+  using enum platform::Tripwire::State;
+  if (older == tripped || !files.tripwire()) region->marks.overwritten.store(1);
+  check_not_overwritten(region, files);
+  if (older == intact) return;
+  reached("open.compares_with_disk");
+  if (may_cache_what_the_disk_lacks(files.main_reader())) region->marks.overwritten.store(1);
+  refuse_if_overwritten(region);
+}
+
 uint64_t draw_tally(const Region& region) {
   return (uint64_t{static_cast<uint32_t>(own_tag(region.header().salt))} << tally_count_bits) +
          region->marks.tallies_drawn.fetch_add(1);
-}
-
-void leave_sample(const Region& region, const RootRef& root, const Replaced& sample) {
-  MarkState::Sample& shared = region->marks.samples[root.serial % 2];
-  shared.block.store(sample.block);
-  shared.digest.store(digest_of(sample, root));
 }
 
 void refuse_if_overwritten(const Region& region) {

@@ -6,6 +6,8 @@ namespace wharf {
 
 void Deferrals::add(Ticket ticket, WriteGate::Tenure tenure, LogPosition confirmed) {
   const std::lock_guard lock(mutex_);
+  const auto [first, end] = by_token_.equal_range(ticket.token);
+  if (std::any_of(first, end, [](const auto& entry) { return entry.second.is_lost; })) return;
   by_token_.emplace(ticket.token, Given{ticket.position, tenure});
   if (settle_from_.load() == 0 || tenure + 1 < settle_from_.load()) settle_from_.store(tenure + 1);
   if (by_token_.size() < prune_at_) return;

@@ -124,6 +124,14 @@ Finding Handle::find(Ticket ticket) {
   return ask_history([&](const History& history) { return outcomes_.find(history, ticket); });
 }
 
+Finding Handle::find_with_nonce(Ticket ticket) {
+  return ask_history([&](const History& history) {
+    Finding found = outcomes_.find(history, ticket);
+    found.point = history.with_nonce(found.point);
+    return found;
+  });
+}
+
 void Handle::await_commit_after(LogPosition position, platform::Nanos longest) {
   if (awaits_relay(region())) return await_confirmed_past(region(), position, longest);
   await_flush_past(region(), position, longest);

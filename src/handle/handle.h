@@ -9,6 +9,7 @@
 #include "attach/session.h"
 #include "checkpoint/packer.h"
 #include "checkpoint/placer.h"
+#include "handle/given_positions.h"
 #include "handle/idle_pool.h"
 #include "handle/lane.h"
 #include "handle/maintenance.h"
@@ -72,8 +73,10 @@ class Handle {
   bool is_being_rewritten() const;  // by a relay, so that a new snapshot would wait
   // Calls `ask(history)`. It takes a snapshot only if the answer needs one.
   Finding ask_history(const std::function<Finding(const History&)>& ask);
-  Finding find(Ticket ticket);  // see Outcomes::find
+  Finding find(Ticket ticket);             // see Outcomes::find
+  Finding find_with_nonce(Ticket ticket);  // the same, with the point that a caller gets
   Outcomes& outcomes() { return outcomes_; }
+  GivenPositions& given_positions() { return given_positions_; }
   // These two are steps of `settle` (settle.h). The first gives Errc::outcome_unknown.
   void check_files_after_flush();
   void get_past_damage(const Deadline& deadline) { keeper_.get_past_damage(deadline); }
@@ -82,11 +85,7 @@ class Handle {
   void checkpoint(const Deadline& deadline);  // of all that is ordered, but for a standby's tail
   void give_up_kept_log();                    // for a relay that has filled the disk
   // Every root that stores a later commit has these flags (store/root.h). So to make them durable, commit and checkpoint.
-  void require_features(uint64_t features) {
-    platform::Atomic<uint64_t>& wanted = region()->checkpoint.features;
-    for (uint64_t old; ((old = wanted.load()) & features) != features;)
-      wanted.compare_exchange(old, old | features);
-  }
+  void require_features(uint64_t features) { region()->checkpoint.require(features); }
 
   Incarnation incarnation() const { return region().incarnation(); }
   // It may take system calls. In a crowd it can stay true for a while after a death. Once false, it stays false.
@@ -121,6 +120,7 @@ class Handle {
   LogKeeper keeper_;
   HandleLivenessFutex liveness_futex_{region()};
   Outcomes outcomes_{log()};
+  GivenPositions given_positions_{log()};
   IdlePool<Lane>
       idle_lanes_;  // destroyed before the outcomes, which pass on the commits that lanes leave unflushed
   Maintenance maintenance_{log(), files(), session_.marks_for_checkpoints(), session_.handover(),

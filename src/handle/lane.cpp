@@ -2,6 +2,7 @@
 
 #include "base/hooks.h"
 #include "history/history.h"
+#include "history/tokens.h"
 #include "shared/confirmed.h"
 
 namespace wharf {
@@ -129,6 +130,14 @@ LogPosition Lane::pin_as_onlooker() {
 
 Point Lane::point() {
   return History(region_, *this).point_of(last_commit_);
+}
+
+Point Lane::point_with_nonce() {
+  return {point().epoch ^ tree::nonce_of(*this, last_commit_).value_or(0), last_commit_};
+}
+
+uint64_t Lane::token() {
+  return token_of(point(), tree::nonce_of(*this, last_commit_).value_or(0));
 }
 
 bool Lane::pin_at(LogPosition position) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "attach/handover.h"
+#include "base/scope_exit.h"
 #include "commit/committer.h"
 #include "shared/snapshots.h"
 #include "wharf/stats.h"
@@ -40,12 +41,29 @@ class Lane final : public PageReader {
   // Takes a snapshot, in place of any earlier one. Its pages stay readable until unpin, or until
   // Errc::snapshot_expired. PageRefs from an earlier snapshot stay valid.
   LogPosition pin(Start start);
-  Point point();  // of the last commit in that snapshot
+  // Of the last commit in that snapshot. The first has its epoch's plain tag, and the others are for callers.
+  Point point();
+  Point point_with_nonce();
+  uint64_t token();
   // Takes one at a durable position that a commit ended at. False, with no snapshot, if a checkpoint has
   // passed it.
   bool pin_at(LogPosition position);
   // The same where the committer's draft began. Reads then see that draft's edits too, as it gets them.
   bool pin_on_draft();
+  // Begins a draft at the snapshot, on any host. Reads see its edits, and it is never ordered.
+  void begin_private_draft() {
+    committer_.draft().begin(pinned_);
+    sees_draft_ = true;
+  }
+  // Reads in `work` see the snapshot without the draft.
+  auto beneath_draft(const auto& work) {
+    const ScopeExit back([this, saw = std::exchange(sees_draft_, false)]() noexcept { sees_draft_ = saw; });
+    return work();
+  }
+  void end_private_draft() noexcept {
+    committer_.draft().end(std::nullopt, false);
+    sees_draft_ = false;
+  }
   void unpin() noexcept;
   bool may_be_behind() const { return may_be_behind_; }  // of an onlooker's snapshot; see Lookout::Sight
 

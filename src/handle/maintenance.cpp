@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/hooks.h"
-#include "files/fresh_copy.h"
 #include "files/overwriting.h"
 #include "log/flusher.h"
 #include "read/hot_pages.h"
@@ -47,6 +46,8 @@ void Maintenance::start(Atomic<uint32_t>& liveness_futex) {
   rota_->liveness_futexes().add(liveness_futex);
   rota_->add(duty_);
   call_thread();
+  // The thread may have looked before this handle answered. If it then had no cause to linger, it would sleep past the round.
+  if (is_urgent) rota_->wake();
 }
 
 void Maintenance::stop() noexcept {
@@ -138,6 +139,7 @@ bool Maintenance::try_hold_post() {
 
 // Only a file's owner can change its rights, and only a slot's owner can empty its buffer.
 void Maintenance::do_own_chores() {
+  notice_truncation(region_, files_);
   const LogPosition left = idle_below_;
   if (std::exchange(buffers_given_below_, left) != left || left != region_->flush.durable.load())
     give_back_buffers();
@@ -183,7 +185,6 @@ bool Maintenance::tend() {
     for (const platform::File* file : {&files_.main(), &files_.side().log(), log_.note()})
       if (file != nullptr) file->touch(idle_age_max);
     more |= save_the_log(*header);
-    claim_coming_changes(files_.main());
   });
   return more;
 }

@@ -104,7 +104,7 @@ Finding Outcomes::find(const History& history, Ticket ticket) {
   check_is_ticket(ticket);
   const uint64_t name = name_of(ticket);
   if (name == 0) return {Fate::confirmed};
-  const Finding commit = history.find_token(name);
+  const Finding commit = history.find_token(name, !is_of_cluster(region_) && name == last_ticket().token);
   if (commit.fate == Fate::unknown) {
     fail(Errc::outcome_unknown, region_.path(), "whether it has the commit with ticket ", name,
          " is no longer known; read the data to find out");

@@ -3,6 +3,7 @@
 #include "base/hooks.h"
 #include "commit/quorum_wait.h"
 #include "handle/standby.h"
+#include "log/traffic.h"
 #include "shared/confirmed.h"
 #include "shared/holder.h"
 
@@ -61,6 +62,7 @@ void settle_read(Handle& handle, Committer* waiter, LogPosition position, const 
   const bool is_confirmed = waiter == nullptr || is_plainly_confirmed(region, position);
   if (is_confirmed && !Reset(region).is_behind_damage(position)) return;
   reached("txn.await_read_durable");
+  Traffic(region->flush.traffic).note_reader();
   try {
     settle(handle, waiter, position, deadline);
   } catch (const TakenBack&) {

@@ -12,6 +12,16 @@ Finding look_up(Handle& handle, Ticket ticket) {
   return handle.ask_history([&](const History& history) { return history.find_token(ticket.token); });
 }
 
+// For a commit of an earlier tenure, on a host that goes on writing. A later primary answers a round only once its own first commit is
+// confirmed. So the history may never hear of the commit's epoch, but what it lacks after a round, it lacks for good.
+Finding look_up_for_good(Handle& handle, Ticket ticket, const Deadline& deadline) {
+  const Finding found = look_up(handle, ticket);
+  if (found.fate != Fate::pending || handle.log().region()->node.may_forward.load() == 0) return found;
+  if (caught([&] { await_latest(handle, deadline); }, Errc::busy)) return found;
+  const Finding later = look_up(handle, ticket);
+  return later.fate == Fate::pending && later.point == Point{} ? Finding{Fate::absent} : later;
+}
+
 [[noreturn]] void fail_lost_deferrals(const Handle& handle) {
   reached("node.reports_lost_deferrals");
   fail(Errc::outcome_unknown, handle.path(),
@@ -78,14 +88,14 @@ Finding await_finding(Handle& handle, const std::function<Finding()>& find, cons
 }
 
 void report_lost_deferrals(Handle& handle, const Committer& committer, bool gives_ticket,
-                           const Deadline& deadline) {
+                           const Deadline& deadline, bool is_forwarded) {
   Deferrals& deferrals = handle.outcomes().deferrals();
   if (!is_node(handle.log().region()) && !deferrals.has_untold_loss()) return;
   const auto is_kept = [&](Ticket ticket) {
     if (is_plainly_confirmed(handle.log().region(), LogPosition{ticket.position})) return true;
     const auto find = [&] {
       const bool leads = WriteGate(handle.log()).admits(committer.tenure());
-      const Finding found = look_up(handle, ticket);
+      const Finding found = look_up_for_good(handle, ticket, deadline);
       // A standby waits for an epoch that it does not know. Nothing more will come to a primary.
       return leads && found.point == Point{} ? Finding{Fate::absent} : found;
     };
@@ -94,6 +104,7 @@ void report_lost_deferrals(Handle& handle, const Committer& committer, bool give
       deadline.check(handle.path(), "the cluster to settle earlier deferred commits");
     return fate == Fate::confirmed;
   };
+  if (is_forwarded) deferrals.settle(WriteGate(handle.log()).tenure() + 1, is_kept);
   deferrals.settle(committer.tenure(), is_kept);
   if (gives_ticket ? deferrals.has_untold_loss() : deferrals.take_new_loss()) fail_lost_deferrals(handle);
 }
@@ -109,7 +120,7 @@ void await_deferred(Handle& handle, const Deadline& deadline) {
 
 // A machine that is restored with its memory can give one point to two commits, so to find it there proves nothing.
 void fail_as_history_says(Handle& handle, Ticket ticket, const Deadline& deadline) {
-  const auto find = [&] { return look_up(handle, ticket); };
+  const auto find = [&] { return look_up_for_good(handle, ticket, deadline); };
   if (handle.outcomes().after_ordering([&] { return await_finding(handle, find, deadline).fate; }) ==
       Fate::absent) {
     reached("node.commit_was_lost");

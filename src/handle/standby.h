@@ -16,9 +16,10 @@ bool wait_until_primary(Handle& handle, const Deadline& deadline);
 // Returns the first answer of `find` that is not Fate::pending, or its last at the deadline.
 Finding await_finding(Handle& handle, const std::function<Finding()>& find, const Deadline& deadline);
 // Before a transaction is ordered: Errc::outcome_unknown if it must first hear of lost deferred commits (deferrals.h).
-// One that gives no ticket vouches only for itself, so just the first of those is refused.
+// One that gives no ticket vouches only for itself, so just the first of those is refused. One that `is_forwarded` does not
+// follow this tenure's commits in any log, so it waits for those too.
 void report_lost_deferrals(Handle& handle, const Committer& committer, bool gives_ticket,
-                           const Deadline& deadline);
+                           const Deadline& deadline, bool is_forwarded = false);
 // For a close: Errc::outcome_unknown unless the handle's last deferred commit is confirmed by the deadline.
 void await_deferred(Handle& handle, const Deadline& deadline);
 // For a commit that was undone here. Errc::not_primary once the history has gone on without it, and else outcome_unknown.

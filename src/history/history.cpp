@@ -1,5 +1,6 @@
 #include "history/history.h"
 
+#include "base/hooks.h"
 #include "history/tokens.h"
 #include "shared/confirmed.h"
 
@@ -115,8 +116,8 @@ std::optional<Point> History::find_in_renewed_tail(
 // `number_under` gives the commit that is meant, supposing that it has that tag. The snapshot is taken after the look at
 // *confirmed*, so its newest epoch has every commit from its first up to there.
 Finding History::find_on_node(const std::function<CommitNumber(uint64_t tag)>& number_under) const {
-  constexpr CommitNumber lost_max = 1
-                                    << 28;  // of an epoch's last commits. More would pass for another epoch's
+  // Of an epoch's last commits. More would pass for another epoch's.
+  constexpr CommitNumber lost_max = 1 << 22;
   const LogPoint reached = confirmed(region_);
   const Epoch newest = newest_on_node(reached.commit);
   Point point;
@@ -154,11 +155,45 @@ Finding History::find_on_node(const std::function<CommitNumber(uint64_t tag)>& n
   return awaits_relay(region_) ? pending : not_found();
 }
 
+std::optional<tree::Nonce> History::nonce_of(CommitNumber commit) const {
+  const auto has_it = [&](PageReader* pages) {
+    return pages != nullptr && pages->snapshot_end().commit >= commit;
+  };
+  PageReader* pages = commit <= confirmed(region_).commit ? &pages_() : nullptr;
+  if (!has_it(pages) && ordered_pages_) pages = ordered_pages_();
+  return has_it(pages) ? tree::nonce_of(*pages, commit) : std::nullopt;
+}
+
+// A node's unconfirmed commit may yet give way to the one that is meant.
+Finding History::unless_other_nonce(const Finding& found,
+                                    const std::function<bool(tree::Nonce)>& fits) const {
+  const bool is_final =
+      found.fate == Fate::confirmed || (found.fate == Fate::pending && !is_of_cluster(region_));
+  if (!is_final || found.point == Point{}) return found;
+  const std::optional<tree::Nonce> nonce = nonce_of(found.point.number);
+  if (!nonce || fits(*nonce)) return found;
+  reached("history.other_nonce");
+  return {Fate::absent};
+}
+
 Finding History::find(Point point) const {
+  const Finding found = find_by_epoch(point);
+  if (found.point.epoch == point.epoch) return found;
+  return unless_other_nonce(found,
+                            [&](tree::Nonce nonce) { return (found.point.epoch ^ nonce) == point.epoch; });
+}
+
+Finding History::find_token(uint64_t token, bool is_own) const {
+  const Finding found = find_token_by_epoch(token);
+  if (is_own || token_of(found.point, 0) == token) return found;
+  return unless_other_nonce(found, [&](tree::Nonce nonce) { return token_of(found.point, nonce) == token; });
+}
+
+Finding History::find_by_epoch(Point point) const {
   if (is_of_cluster(region_)) {
     const bool is_passed = point.number <= confirmed(region_).commit;
-    const Finding found =
-        find_on_node([&](uint64_t tag) { return tag == point.epoch ? point.number : UINT64_MAX; });
+    const Finding found = find_on_node(
+        [&](uint64_t tag) { return tree::is_same_epoch(tag, point.epoch) ? point.number : UINT64_MAX; });
     if (found.fate != Fate::pending || !is_passed) return found;
     const bool is_known =
         point.number >= newest_on_node(0).first || tree::find_ended_epoch(pages_(), point.number);
@@ -168,11 +203,11 @@ Finding History::find(Point point) const {
   std::optional<Epoch> epoch = epoch_of(point.number);
   if (point.number < epoch->first) epoch = tree::find_ended_epoch(newest_pages(), point.number);
   if (!epoch) return {Fate::unknown};
-  if (epoch->tag != point.epoch || point.number > epoch->last) return {Fate::absent};
+  if (!tree::is_same_epoch(epoch->tag, point.epoch) || point.number > epoch->last) return {Fate::absent};
   return found_in(*epoch, point.number);
 }
 
-Finding History::find_token(uint64_t token) const {
+Finding History::find_token_by_epoch(uint64_t token) const {
   if (is_of_cluster(region_)) return find_on_node([&](uint64_t tag) { return commit_in_token(token, tag); });
   CommitNumber commit = 0;
   const std::optional<Epoch> epoch = search([&](const Epoch& candidate) {

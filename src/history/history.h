@@ -14,11 +14,15 @@
 // A sign that the machine was rolled back with its memory draws a new tag too (commit/rollback_watch.h). From then on the
 // session has several epochs, and looks its own commits up in the pages like any others.
 //
+// Such a machine may commit before it sees a sign. So commits also draw a *nonce* from the processor, which tickets and points carry.
+// The pages keep the recent ones (tree/nonces.h). A name with no nonce, or whose commit's is forgotten, goes by its epoch alone.
+//
 // Commit 0 stands for the rows that the database was created or upgraded with. It is an epoch by itself.
 #pragma once
 
 #include "shared/region.h"
 #include "tree/epochs.h"
+#include "tree/nonces.h"
 #include "wharf/stats.h"
 
 namespace wharf {
@@ -38,7 +42,7 @@ struct Finding {
   // becomes confirmed at some position from `earliest` to `latest`; once it is, the two are the same.
   LogPosition earliest{};
   LogPosition latest{};
-  Point point{};
+  Point point{};  // with its epoch's plain tag
 };
 
 // The history as a session knows it. While that has had one tag, it reads pages only for commits of earlier sessions.
@@ -60,13 +64,21 @@ class History {
 
   bool holds(Point point) const { return find(point).fate == Fate::confirmed; }
   Finding find(Point point) const;
-  Finding find_token(uint64_t token) const;  // see tokens.h
+  // See tokens.h. If it `is_own`, its nonce is not looked up: a lone database's handle is rolled back together with its commits.
+  Finding find_token(uint64_t token, bool is_own = false) const;
+  Point with_nonce(Point found) const {
+    return {found.epoch ^ nonce_of(found.number).value_or(0), found.number};
+  }
 
   // Visits the epochs that have commits, newest first, until `is_wanted` accepts one.
   std::optional<Epoch> search(const std::function<bool(const Epoch&)>& is_wanted) const;
   bool has_forgotten_any() const;
 
  private:
+  std::optional<tree::Nonce> nonce_of(CommitNumber commit) const;
+  Finding unless_other_nonce(const Finding& found, const std::function<bool(tree::Nonce)>& fits) const;
+  Finding find_by_epoch(Point point) const;
+  Finding find_token_by_epoch(uint64_t token) const;
   PageReader& newest_pages() const;
   Epoch own_epoch() const;  // the session's newest. It may have no commit yet
   std::optional<Point> find_in_renewed_tail(const std::function<CommitNumber(uint64_t tag)>& number_under,

@@ -15,7 +15,7 @@ constexpr Generation last_to_skip = Generation{1} << 39;  // positions stay belo
 // table of segments with the generations that follow it, so those skip whole laps of that table.
 Generation first_generation_after(const FileHeader& file, const LogSurvey& survey) {
   const Generation next = survey.highest_generation + (file.needs_log() ? 2 : 1);
-  if (next == 1 || next > last_to_skip || sometimes("open.skips_no_generations")) return next;
+  if (next > last_to_skip || sometimes("open.skips_no_generations")) return next;
   if (!file.needs_log()) return next + platform::random_u64() % skip_after_close_max;
   return next + platform::random_u64() % (skip_max / generations_max) * generations_max;
 }

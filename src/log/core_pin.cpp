@@ -41,12 +41,13 @@ bool CorePin::is_worth_trying() {
 void CorePin::find_core() {
   if (const Nanos now = platform::now(); now >= ask_at_) {
     ask_at_ = now + asking_interval;
-    leave();
+    unpin();
     core_.store(log_.interrupt_core());
   }
 }
 
 void CorePin::keep() {
+  platform::drop_precedence();
   find_core();
   if (!is_worth_trying()) return leave();
   in_use_.store(1);
@@ -55,14 +56,19 @@ void CorePin::keep() {
   take();
 }
 
-// A real-time thread may own that core, and the move then lasts until it lets us run.
 void CorePin::hold() {
+  platform::take_precedence();  // first, or the move would wait out a rival's time slice
   find_core();
+  take_unless_owned();
+}
+
+// A real-time thread may own that core, and the move then lasts until it lets us run.
+void CorePin::take_unless_owned() {
   if (is_taken_ || core_.load() == platform::no_core) return;
   const Nanos began = platform::now();
   take();
   if (is_taken_ && platform::now() - began < move_max) return;
-  leave();
+  unpin();
   core_.store(platform::no_core);
   ask_at_ = began + shunning_interval;
 }
@@ -74,6 +80,11 @@ void CorePin::take() {
 }
 
 void CorePin::leave() noexcept {
+  platform::drop_precedence();
+  unpin();
+}
+
+void CorePin::unpin() noexcept {
   if (std::exchange(is_taken_, false)) platform::unbind();
 }
 

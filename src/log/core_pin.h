@@ -6,7 +6,8 @@
 // sleeps in the sync. That thread goes first, and the flush thread follows only while no other program wants the core.
 //
 // When other programs keep every core busy, none halts. But the kernel then wakes the flush thread among the committers, where it
-// waits out a rival's time slice after many a sync. So it *holds* the pinned core, alone (journal/tail-budgets.md).
+// waits out a rival's time slice after many a sync. So it *holds* the pinned core, alone (journal/tail-budgets.md), and takes
+// precedence there if it may (journal/ordinary-machines.md).
 //
 // All of this only saves time.
 #pragma once
@@ -30,6 +31,8 @@ class CorePin {
   void find_core();
   bool is_worth_trying();
   void take();
+  void take_unless_owned();
+  void unpin() noexcept;
   std::optional<platform::Nanos> keep_awake();
 
   const platform::File& log_;

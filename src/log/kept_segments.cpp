@@ -61,16 +61,24 @@ Generation KeptSegments::first_within(uint64_t bytes) const {
 }
 
 // It stops at those that checkpoints have yet to pass, which a larger setting or a hold can then still keep.
-// A hold keeps no more than the database's size, since a standby that is further behind does better to take another copy.
+// A hold keeps no more than the database's size, since a standby that is further behind does better to take another copy,
+// and an archive another base.
 void KeptSegments::give_up_needless() const {
   if (!is_node(region_)) return;
   NodeState& node = region_->node;
   const Generation end = region_->reset.reusable_below.load();
   Generation from = first_within(uint64_t{node_settings(region_).keep_kib} << 10);
-  if (const Generation held = node.held_from.load(); held != 0 && region_.alive(node.holder.load())) {
+  const auto heed = [&](Generation held, Incarnation holder) {
+    if (held == 0 || held >= from || !region_.alive(holder)) return;
     const uint64_t database_bytes =
         uint64_t{region_->checkpoint.room.pages_wanted.load()} * region_.page_bytes();
     from = std::min(from, std::max(held, first_within(database_bytes)));
+  };
+  const Generation held_for_copy = node.held_from.load();
+  heed(held_for_copy, node.holder.load());
+  for (const auto& archiver : node.archivers) {
+    const auto [holder, held] = archiver.load();
+    heed(held, holder);
   }
   if (node.kept_from.raise(std::min(from, end))) reached("kept.moves_on");
 }

@@ -1,4 +1,4 @@
-// On a node of a cluster, every record but padding ends with a *trailer*, which says all that the node is as of that
+// On a node of a cluster, every opening, commit and reset ends with a *trailer*, which says all that the node is as of that
 // record. So a recovery needs only the last, and no reset can make it forget. A closed file has the same in its mark.
 #pragma once
 

@@ -1,23 +1,36 @@
 #include "log/second_copy.h"
 
 #include "base/fail.h"
+#include "log/tear.h"
 #include "platform/process.h"
 
 namespace wharf {
 namespace {
 
-std::optional<SegmentHeader> read_header_at(const platform::File& file, uint64_t offset, uint32_t segment) {
-  std::array<char, disk_sector_bytes + 1> bytes{};  // no opening, of any release, is longer than a sector
+// No opening, of any release, is longer than a sector. parse_record wants a byte after it.
+using FirstSector = std::array<char, disk_sector_bytes + 1>;
+
+FirstSector read_first_sector(const platform::File& file, uint64_t offset) {
+  FirstSector bytes{};
   file.read(offset, MutableBytes(bytes).first(disk_sector_bytes));
+  return bytes;
+}
+
+std::optional<SegmentHeader> parse_header(const FirstSector& bytes, uint32_t segment) {
   SegmentHeader header{segment, load<RecordHeader>(bytes.data()),
                        load<Opening>(&bytes[sizeof(RecordHeader)])};
-  if ((header.opening.features & node_feature) != 0)
-    header.node = load<NodeTrailer>(&bytes[opening_record_bytes]);
-  if ((header.opening.features & uptime_feature) != 0)
-    header.dated = load<UptimeTrailer>(&bytes[opening_record_bytes + sizeof(NodeTrailer)]);
-  const bool intact =
-      parse_record(bytes, start_of(generation_of(header.record.position)), header.opening.salt).has_value();
-  return intact ? std::optional(header) : std::nullopt;
+  if (!parse_record(bytes, start_of(generation_of(header.record.position)), header.opening.salt))
+    return std::nullopt;
+  const uint32_t features = header.opening.features;
+  const size_t least = opening_record_bytes + trailer_bytes_under(features);
+  if ((features & old_sectors_feature) != 0 && header.record.bytes > least)
+    append_sums(header.sums, ByteSpan(bytes).subspan(opening_record_bytes, header.record.bytes - least));
+  const size_t trailer = opening_record_bytes + header.sums.size() * sizeof(SectorSum);
+  if ((features & node_feature) == 0) return header;
+  header.node = load<NodeTrailer>(&bytes[trailer]);
+  if ((features & uptime_feature) != 0)
+    header.dated = load<UptimeTrailer>(&bytes[trailer + sizeof(NodeTrailer)]);
+  return header;
 }
 
 // How much of these bytes it takes to tell whether they start with the record for `position`.
@@ -30,24 +43,32 @@ uint64_t bytes_that_decide(ByteSpan bytes, LogPosition position) {
 
 }  // namespace
 
+std::string SegmentHeader::bytes() const {
+  std::string bytes = pack(record, opening);
+  for (const SectorSum sum : sums) bytes += pack(sum);
+  return bytes + (node ? pack(*node) : "") + (dated ? pack(*dated) : "");
+}
+
 bool has_header_at(const platform::File& file, uint64_t offset) {
-  return read_header_at(file, offset, 0).has_value();
+  return parse_header(read_first_sector(file, offset), 0).has_value();
 }
 
 std::optional<SegmentHeader> read_segment_header(const platform::File& file, uint32_t segment,
                                                  uint32_t segment_bytes, uint32_t copy) {
-  return read_header_at(file, segment_offset(segment, segment_bytes, copy), segment);
+  return parse_header(read_first_sector(file, segment_offset(segment, segment_bytes, copy)), segment);
 }
 
 SegmentStart::SegmentStart(const platform::File& file, uint32_t segment, uint32_t segment_bytes,
                            std::optional<Generation> enough) {
   for (uint32_t copy = 0; copy < log_copies; ++copy) {
-    std::optional<SegmentHeader> found;
-    if (auto error =
-            caught([&] { found = read_segment_header(file, segment, segment_bytes, copy); }, Errc::io)) {
+    const uint64_t offset = segment_offset(segment, segment_bytes, copy);
+    FirstSector bytes{};
+    if (auto error = caught([&] { bytes = read_first_sector(file, offset); }, Errc::io)) {
       failure = std::move(error);
-      unread.push_back(segment_offset(segment, segment_bytes, copy));
+      unread.push_back(offset);
     }
+    const std::optional<SegmentHeader> found = parse_header(bytes, segment);
+    if (!found && !all_zeros(bytes)) (has_end_mark(bytes) ? marked : garbled).push_back(offset);
     if (!found) continue;
     if (!header || found->record.position > header->record.position) {
       header = found;

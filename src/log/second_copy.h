@@ -62,10 +62,9 @@ struct SegmentHeader {
   Opening opening;
   std::optional<NodeTrailer> node{};
   std::optional<UptimeTrailer> dated{};
+  std::vector<SectorSum> sums{};
 
-  std::string bytes() const {
-    return pack(record, opening) + (node ? pack(*node) : "") + (dated ? pack(*dated) : "");
-  }
+  std::string bytes() const;
 };
 
 // Whether an intact record starts a generation there, whatever the log's geometry. Throws if that cannot be read.
@@ -84,8 +83,11 @@ struct SegmentStart {
 
   std::optional<SegmentHeader> header;  // the newer: the other is left from the segment's last use
   uint32_t copies_with_header = 0;      // with that one
-  std::vector<uint64_t> unread;         // where in the file a copy could not be read
-  std::optional<Error> failure;         // why
+  // Where in the file a copy starts with what no write can have left, which is a header, zeros or an end mark (log/tear.h).
+  std::vector<uint64_t> garbled;
+  std::vector<uint64_t> marked;
+  std::vector<uint64_t> unread;  // where in the file a copy could not be read
+  std::optional<Error> failure;  // why
 };
 
 // An intact record, as a SegmentReader found it.
@@ -111,6 +113,7 @@ class SegmentReader {
 
   void move_to(uint32_t segment, uint32_t begin_offset, uint32_t end_offset);
   void move_to(uint32_t segment) { move_to(segment, 0, segment_bytes_); }
+  uint32_t segment_bytes() const { return segment_bytes_; }
   bool is_at(uint32_t segment) const { return segment_ == segment && begin_ == 0 && end_ == segment_bytes_; }
 
   // The record that was written for `position`, if it lies within the stretch and either copy is intact.
@@ -121,6 +124,12 @@ class SegmentReader {
   std::vector<uint64_t> unread_at(LogPosition position);
   // Whether `test` holds for anything, in either copy, that names its own offset as a record's header does.
   bool any_header(uint32_t from_offset, const std::function<bool(const RecordHeader&)>& test);
+
+  // These lie within the stretch, and the second is for bytes that have been read.
+  ByteSpan bytes_at(uint32_t copy, uint32_t offset, uint32_t bytes) {
+    return bytes_from(copy, offset, bytes).first(bytes);
+  }
+  bool has_bad_block(uint32_t copy, uint32_t offset, uint64_t bytes) const;
 
  private:
   struct Copy {
@@ -135,7 +144,6 @@ class SegmentReader {
   uint64_t file_offset(uint32_t copy, uint32_t offset) const {
     return segment_offset(segment_, segment_bytes_, copy) + offset;
   }
-  bool has_bad_block(uint32_t copy, uint32_t offset, uint64_t bytes) const;
 
   const platform::File& file_;
   uint32_t segment_bytes_;

@@ -7,6 +7,8 @@ namespace {
 
 constexpr uint64_t lead_per_logged_byte = 2;
 constexpr uint64_t direct_lead_min = 2 << 20;  // the largest unit of the page cache
+// Zeros in the page cache are slower, so a filler that rested with less would fall back to those, and never recover.
+constexpr uint64_t restless_lead = 2 * direct_lead_min;
 constexpr uint32_t lead_tries_max = 40;
 constexpr platform::Nanos nap_for_lead = 250 * platform::microsecond;
 constexpr uint64_t looks_per_lead = 4;
@@ -99,7 +101,9 @@ std::optional<platform::Nanos> SegmentFiller::step() {
                       directly))
     return std::nullopt;
   constexpr uint64_t full_lead = uint64_t{segments_zeroed_ahead} << offset_bits;
-  return pause_at_full_lead * outlook.lead / full_lead + 1;
+  return pause_at_full_lead * (outlook.lead - std::min(outlook.lead, restless_lead)) /
+             (full_lead - restless_lead) +
+         1;
 }
 
 }  // namespace wharf

@@ -12,6 +12,7 @@ namespace {
 constexpr uint32_t zero_step_bytes = 256 << 10;
 constexpr uint32_t zero_steps_min = 4;  // in a small segment
 constexpr platform::Nanos keeper_patience = 8 * platform::millisecond;
+constexpr platform::Nanos keeper_patience_per_slot = 100 * platform::microsecond;  // of a large crowd
 constexpr platform::Nanos keeper_nap = 100 * platform::microsecond;
 
 // The value of Block::allocated once the segment has lost its space.
@@ -71,7 +72,7 @@ bool SegmentSpace::allocate(uint32_t segment, uint32_t bytes) const {
 
 // Larger writes would leave large folios in the page cache, and every flush would pay for a whole one.
 void SegmentSpace::write_zeros(Keeper& keeper, uint32_t segment, uint32_t begin, uint32_t end) const {
-  static constexpr std::array<char, cache_page_bytes> zeros{};
+  alignas(disk_sector_bytes) static constexpr std::array<char, cache_page_bytes> zeros{};
   const platform::File file =
       file_.with_own_sync();  // or it could use up a failure that a flush must hear of
   for (uint32_t copy = 0; copy < log_copies; ++copy) {
@@ -107,7 +108,8 @@ bool SegmentSpace::try_zero(uint32_t segment, uint32_t bytes, std::optional<Dire
   if (!keeper) return false;
   const uint32_t begin = zeroed(segment);
   if (begin >= bytes) return true;
-  const uint32_t step = segment == 0 && begin == 0 ? std::min(first_step_bytes, step_bytes()) : step_bytes();
+  const bool starts_small = segment == 0 && begin == 0 && !region_.is_crowded();
+  const uint32_t step = starts_small ? std::min(first_step_bytes, step_bytes()) : step_bytes();
   const uint32_t needed = round_up(bytes, cache_page_bytes), step_end = round_up(bytes, step);
   if (!allocate(segment, needed)) return false;
   // A log that has outgrown a first step will probably fill the segment, which one call gives fewer extents.
@@ -116,6 +118,10 @@ bool SegmentSpace::try_zero(uint32_t segment, uint32_t bytes, std::optional<Dire
         "what is needed has been allocated",
         [&] { allocate(segment, begin == 0 ? step_end : region_.header().usable_bytes); }, Errc::no_space);
   const uint32_t end = std::clamp(allocated(segment), needed, step_end);
+  if (begin == 0) {
+    SectorSums(region_, segment).clear();
+    pool_[segment].damage_before_zeros.store(region_->reset.damaged.load());
+  }
   if (!directly || !write_zeros_directly(segment, begin, end, *directly))
     write_zeros(keeper, segment, begin, end);
   reached("segments.filled");
@@ -124,18 +130,53 @@ bool SegmentSpace::try_zero(uint32_t segment, uint32_t bytes, std::optional<Dire
   return true;
 }
 
-// A keeper that waits for the disk is as silent as a paused one, and going around it would only add to the disk's work.
-// So one waiter first queues at the disk behind it, and then gives it time to wake.
 bool SegmentSpace::zero(uint32_t segment, uint32_t bytes, const Deadline& deadline,
                         const WhileWaiting& while_waiting) const {
+  return await_keeper(
+      segment, [&] { return try_zero(segment, bytes); }, deadline, while_waiting);
+}
+
+// The sums of a whole segment take a 128th of it, and a flush may come between the two records that have them.
+uint32_t SegmentSpace::ready(uint32_t segment, uint32_t bytes) const {
+  const uint32_t for_sums = segment_bytes_ / disk_sector_bytes * sizeof(SectorSum) + sizeof(RecordHeader) +
+                            log_block_bytes(segment_bytes_);
+  const bool leaves_no_room =
+      bytes + for_sums > region_.header().usable_bytes && !SectorSums(region_, segment).used().empty();
+  const bool sums_are_in_doubt = pool_[segment].damage_before_zeros.load() != region_->reset.damaged.load();
+  return leaves_no_room || sums_are_in_doubt ? 0 : zeroed(segment);
+}
+
+bool SegmentSpace::forget_zeros(Slot& slot, uint32_t segment, Generation free_below, const Deadline& deadline,
+                                const WhileWaiting& while_waiting) const {
+  bool is_free = false;
+  const auto try_forget = [&] {
+    const Announcement announcement(slot.segment, segment + 1);
+    is_free = pool_.holds_free(segment, free_below);
+    if (!is_free) return true;
+    const Keeper keeper(*this, segment);
+    if (!keeper) return false;
+    reached("segments.forgets_zeros");
+    pool_[segment].zeroed.store(0);
+    return true;
+  };
+  return await_keeper(segment, try_forget, deadline, while_waiting) && is_free;
+}
+
+// A keeper that waits for the disk is as silent as a paused one, and going around it would only add to the disk's work.
+// So one waiter first queues at the disk behind it, and then gives it time to wake.
+bool SegmentSpace::await_keeper(uint32_t segment, const std::function<bool()>& attempt,
+                                const Deadline& deadline, const WhileWaiting& while_waiting) const {
   Block& block = pool_[segment];
+  // It may be runnable behind all of a crowd, and each generation that is left early takes a segment of the cap.
+  const platform::Nanos patience =
+      region_.is_large_crowd() ? region_.slot_count() * keeper_patience_per_slot : keeper_patience;
   Sighting sighting;
-  for (Waiter waiter(region_->for_zeros); !try_zero(segment, bytes);) {
+  for (Waiter waiter(region_->for_zeros); !attempt();) {
     const Pair keeper = block.keeper.load();
     if (is_stalled(segment) || (allocated(segment) == 0 && pool_.announcers(segment) != 0)) return false;
     reached("segments.waits_for_zeros");
     if (while_waiting) while_waiting();
-    if (sighting.unchanged_for(keeper.key, platform::now()) >= keeper_patience) {
+    if (sighting.unchanged_for(keeper.key, platform::now()) >= patience) {
       if (is_first_in_period(region_->segments.queued_in, keeper_patience)) {
         file_.with_own_sync().sync();
         platform::sleep_for(keeper_patience / 4);
@@ -144,7 +185,7 @@ bool SegmentSpace::zero(uint32_t segment, uint32_t bytes, const Deadline& deadli
       }
       deadline.check(region_.path(), "the log to grow");
     }
-    waiter.sleep(keeper_nap, Deadline(keeper_patience));
+    waiter.sleep(keeper_nap, Deadline(patience));
   }
   return true;
 }

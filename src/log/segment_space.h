@@ -25,7 +25,7 @@ using WhileWaiting = std::function<void()>;
 
 class SegmentSpace {
  public:
-  // Many sessions commit only once or twice, so a log starts with no more zeros than that takes.
+  // Many sessions commit only once or twice, so a log starts with no more zeros than that takes, unless a crowd has come.
   static constexpr uint32_t first_step_bytes = 16 << 10;
 
   // Of the log's file. It is locked while zeros are on their way to the segment past the page cache.
@@ -49,6 +49,12 @@ class SegmentSpace {
   // The same, but it waits for a keeper that makes progress.
   bool zero(uint32_t segment, uint32_t bytes, const Deadline& deadline,
             const WhileWaiting& while_waiting) const;
+  // How much of a free segment is zeroed for a generation that needs `bytes` at once. None is if they would leave no room for
+  // the sums of its old sectors (log/old_sectors.h), or if the file may have been overwritten since those were taken.
+  uint32_t ready(uint32_t segment, uint32_t bytes) const;
+  // Lets such a segment be zeroed from its start. It waits likewise. False if it is no longer free.
+  bool forget_zeros(Slot& slot, uint32_t segment, Generation free_below, const Deadline& deadline,
+                    const WhileWaiting& while_waiting) const;
   // Whether someone has given up waiting for the keeper, who has not moved since.
   bool is_stalled(uint32_t segment) const;
 
@@ -60,6 +66,8 @@ class SegmentSpace {
 
  private:
   class Keeper;
+  bool await_keeper(uint32_t segment, const std::function<bool()>& attempt, const Deadline& deadline,
+                    const WhileWaiting& while_waiting) const;
   bool is_kept(uint32_t segment, Incarnation keeper) const;
   bool write_zeros_directly(uint32_t segment, uint32_t begin, uint32_t end, Directly how) const;
   void write_zeros(Keeper& keeper, uint32_t segment, uint32_t begin, uint32_t end) const;

@@ -94,6 +94,17 @@ void ExportFile::publish() {
   });
 }
 
+void ExportFile::publish_over(Bytes magic) {
+  state_->unpublished().publish([&] {
+    std::optional<platform::File> old = platform::File::open(state_->path, platform::Access::read);
+    std::string start(magic.size(), '\0');
+    if (old && (old->read(0, start) != start.size() || start != magic))
+      fail(Errc::invalid_argument, state_->path,
+           "is another kind of file, and was left untouched; choose a new name");
+    return old;
+  });
+}
+
 int open_input_stream(const std::filesystem::path& path) {
   return platform::open_input_stream(path);
 }

@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 
 #include "platform/atomic.h"
 
@@ -57,5 +58,7 @@ uint32_t process_namespace();  // 0 if unknown
 bool is_dumping_core(int process_id, uint32_t liveness_futex_word);
 // Only a hint. False once it has begun to end, or where "/proc" hides it, once it has been reaped.
 bool is_running(int process_id);
+// Only a hint: whether a signal or a debugger has stopped it. Nullopt where "/proc" does not say.
+std::optional<bool> is_paused(int process_id);
 
 }  // namespace wharf::platform

@@ -30,6 +30,10 @@ void yield();
 void nap_if_real_time();  // for some microseconds, since nothing else takes its core from such a thread
 // How many cores this process may keep busy, by its affinity and its CPU limit. It may be seconds old.
 int usable_cores() noexcept;
+// Whether a CPU limit leaves this process fewer than `cores`, though it has more, or has stopped it in the last minutes. Likewise.
+bool is_rationed_below(int cores) noexcept;
+// How long the cores that this thread may use have been idle in all, since any fixed moment. It is slow.
+std::optional<Nanos> idle_time() noexcept;
 
 // A filter may kill for a system call that it does not expect, so those that only save time are left out under one.
 bool has_call_filter();
@@ -39,6 +43,10 @@ inline constexpr int no_core = -1;
 bool bind_to_core(int core) noexcept;
 void unbind() noexcept;
 void lower_priority() noexcept;  // a little, and for good
+// Takes a lower niceness and short time slices, so as to run soon after each wake. False without the privilege, or if the
+// program was given a positive niceness. Threads that it starts inherit neither.
+bool take_precedence() noexcept;
+void drop_precedence() noexcept;
 
 // The processor time that the tightest limit on this process allows in each of its periods, if that is under one
 // core. It may be seconds old.
@@ -65,6 +73,8 @@ void futex_rest(const Atomic<uint32_t>& word, uint32_t expected, Nanos timeout);
 int futex_wake(const Atomic<uint32_t>& word, int waiters = all_waiters, uint32_t channels = all_channels);
 
 uint64_t random_u64();  // unpredictable, and different in a forked child
+// Different even in a machine that is restored with its memory, where the kernel's numbers can repeat.
+uint64_t processor_random();
 
 // For reports and hints only: a process id proves nothing across namespaces.
 int process_id();

@@ -137,6 +137,7 @@ void CommitLog::add(Stretch& stretch, ByteSpan record) {
     stretch.records.swap(forgotten_.records);
     stretch.commits.clear();
     stretch.records.clear();
+    stretch.records.reserve(region_.header().segment_bytes);  // to move megabytes would hold up the relay
   }
   stretch.commits.push_back(described_by(node, header, clock_of(record).uptime));
   stretch.commits.back().offset = stretch.records.size();

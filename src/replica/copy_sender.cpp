@@ -28,6 +28,10 @@ CopySender::CopySender(Handle& handle, const std::function<std::optional<Place>(
              .root_features = static_cast<uint32_t>(region->checkpoint.features.load())};
 }
 
+tree::Nonce CopySender::nonce() {
+  return tree::nonce_of(*lane_, source_.point.place.number).value_or(0);
+}
+
 std::vector<Point> CopySender::epoch_ends() {
   std::vector<Point> ends{{source_.point.tag, source_.history_end.commit}};
   tree::search_ended_epochs(*lane_, [&](const Epoch& epoch) {

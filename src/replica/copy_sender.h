@@ -7,6 +7,7 @@
 #include "read/changed_pages.h"
 #include "read/page_builder.h"
 #include "replica/copy_format.h"
+#include "tree/nonces.h"
 #include "tree/run.h"
 
 namespace wharf::replica {
@@ -29,6 +30,7 @@ class CopySender {
   CopySender(Handle& handle, const std::function<std::optional<Place>(CommitNumber)>& place_of);
 
   const CopySource& source() const { return source_; }
+  tree::Nonce nonce();              // of the snapshot's commit, or 0
   std::vector<Point> epoch_ends();  // the last commit of each epoch that the snapshot remembers, newest first
 
   struct Part {

@@ -19,8 +19,12 @@ bool Lookout::poll(const std::function<bool()>& has_input) {
     const bool has_rung = std::exchange(signal_seen_, signal) != signal;
     return has_input() || has_rung;
   };
+  return await(has_news, lookout_max);
+}
+
+bool Lookout::await(const std::function<bool()>& has_input, platform::Nanos longest) {
   const Spinner spinner(region_->flush.spin);
-  return is_load_heavy() && spinner.is_allowed() && spinner.until(has_news, lookout_max);
+  return is_load_heavy() && spinner.is_allowed() && spinner.until(has_input, longest);
 }
 
 bool Lookout::is_load_heavy() {

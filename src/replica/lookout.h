@@ -14,6 +14,8 @@ class Lookout {
 
   // See Replica::poll_news.
   bool poll(const std::function<bool()>& has_input);
+  // Whether that came true while it stayed awake, which is for `longest` at most.
+  bool await(const std::function<bool()>& has_input, platform::Nanos longest);
 
  private:
   bool is_load_heavy();

@@ -10,6 +10,7 @@
 #include "replica/rewriter.h"
 #include "replica/wire.h"
 #include "shared/confirmed.h"
+#include "shared/trace.h"
 #include "tree/host_list_room.h"
 
 namespace wharf::replica {
@@ -179,6 +180,7 @@ std::vector<Shipped> Replica::read_commits(CommitNumber after, size_t bytes_max)
     shipped.push_back(std::move(next));
     return true;
   });
+  if (!shipped.empty()) trace(parts_->region, "shipped", shipped.back().place.number);
   return shipped;
 }
 
@@ -186,6 +188,7 @@ void Replica::append(std::span<const Shipped> commits) {
   Parts& parts = *parts_;
   parts.end_tenure();
   parts.require(!is_copying(), "takes no commits until its copy has ended");
+  if (!commits.empty()) trace(parts.region, "received", commits.back().place.number);
   parts.arrivals.clear();
   parts.entries.clear();
   Place parent = last();
@@ -230,6 +233,7 @@ void Replica::append(std::span<const Shipped> commits) {
     has_checkpointed = false;
     parts.recorder.commit(build, edit, shrink);
   }
+  trace(parts.region, "appended", parent.number);
 }
 
 void Replica::undo_to(CommitNumber number) {
@@ -262,8 +266,10 @@ void Replica::confirm(CommitNumber number) {
   if (!awaits_relay(parts.region) || is_copying()) return;
   if (number > parts.node.released.point().commit) {
     const std::optional<LoggedCommit> commit = parts.fresh_commits().find(number);
-    parts.require(commit.has_value(), "was told to confirm a commit that it does not have");
-    parts.node.released.raise({commit->end, number});
+    // A fallback sender may have confirmed it since, and the log have moved on.
+    parts.require(commit || number <= parts.node.released.point().commit,
+                  "was told to confirm a commit that it does not have");
+    if (commit) parts.node.released.raise({commit->end, number});
     reached("replica.released");
   } else {
     parts.log_confirmed();

@@ -11,6 +11,8 @@ namespace wharf::replica {
 namespace {
 
 constexpr uint64_t usual_keep_bytes_min = uint64_t{256} << 20;
+// A standby that is further behind than a small database is long does better to take a copy. An archive would have a gap.
+constexpr uint64_t small_keep_bytes_min = uint64_t{16} << 20;
 constexpr uint64_t usual_keep_bytes_max = uint64_t{8} << 30;
 
 [[noreturn]] void fail_rewritten(const Handle& handle) {
@@ -40,10 +42,16 @@ uint64_t tag_after(std::span<const ForeignEntry> entries, uint64_t tag) {
 }  // namespace
 
 // Each change is a record, so it follows the database's size only in steps.
-uint64_t usual_log_keep_bytes(const Handle& handle) {
-  const uint64_t quarter = std::bit_floor(handle.files().main().status().size / 16) * 4;
-  return std::max(std::clamp(quarter, usual_keep_bytes_min, usual_keep_bytes_max),
-                  uint64_t{node_settings(handle.log().region()).keep_kib} << 10);
+uint64_t usual_log_keep_bytes(const Handle& handle, KeptFor reader) {
+  const Region& region = handle.log().region();
+  const uint64_t size = std::bit_floor(handle.files().main().status().size);
+  const bool has_archive = reader == KeptFor::archive || region->node.archivers.front().key() != 0;
+  const uint64_t copy_bytes =
+      std::bit_floor(uint64_t{region->checkpoint.room.pages_wanted.load()} * region.page_bytes());
+  const uint64_t least =
+      has_archive ? usual_keep_bytes_min : std::clamp(copy_bytes, small_keep_bytes_min, usual_keep_bytes_min);
+  return std::max(std::clamp(size / 4, least, usual_keep_bytes_max),
+                  uint64_t{node_settings(region).keep_kib} << 10);
 }
 
 void keep_log_of_lone(Handle& handle, uint64_t bytes) try {
@@ -100,6 +108,18 @@ void Tap::for_each_after(Moment parent, const Visit& visit) {
         parent = moment_of(commit, tag_after(entries_, parent.tag));
         return visit(parent, entries_);
       });
+}
+
+void Tap::hold_log_after(std::optional<CommitNumber> number) noexcept {
+  region_.errors().attempt("archive.hold_log", [&] {
+    const Incarnation own = region_.incarnation();
+    auto& holds = region_->node.archivers;
+    auto* hold = std::ranges::find_if(holds, [&](const auto& one) { return one.key() == own; });
+    if (hold == holds.end())
+      hold = std::ranges::find_if(holds, [&](const auto& one) { return !region_.alive(one.key()); });
+    if (hold != holds.end())
+      hold->compare_exchange(hold->load(), {own, number ? commits_.generation_after(*number) : 0});
+  });
 }
 
 Tap::Copy Tap::begin_copy() {

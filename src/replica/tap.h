@@ -29,7 +29,8 @@ struct Moment {
 };
 
 // For one who was given no size. It is never less than the database keeps already, since somebody may have asked for that.
-uint64_t usual_log_keep_bytes(const Handle& handle);
+enum class KeptFor { standbys, archive };
+uint64_t usual_log_keep_bytes(const Handle& handle, KeptFor reader);
 
 // With 0 it keeps none again. A member of a cluster is left as it is, since its relay decides.
 void keep_log_of_lone(Handle& handle, uint64_t bytes);
@@ -47,6 +48,10 @@ class Tap {
   // Visits the commits after one that it holds, until that returns false. It stops early if the log has moved on.
   using Visit = std::function<bool(const Moment& commit, std::span<const ForeignEntry> entries)>;
   void for_each_after(Moment parent, const Visit& visit);
+
+  // Keeps the log after that commit, or no more, for as long as this handle lives; see log/kept_segments.h. It also tells the
+  // host's relay that there is an archive.
+  void hold_log_after(std::optional<CommitNumber> number) noexcept;
 
   // A new snapshot, and its last commit. That may have a later time and position than its own, at which it was still the last.
   struct Copy {

@@ -18,10 +18,11 @@ class Bell {
     word_.compare_exchange(signal, signal | has_sleepers);
     platform::futex_wait(word_, signal | has_sleepers, longest, channels);
   }
-  void ring() const noexcept {
+  void ring() const noexcept { ring_and_count(); }
+  int ring_and_count() const noexcept {  // those whom it has woken
     uint32_t seen = word_.load();
     while (!word_.compare_exchange(seen, (seen & ~has_sleepers) + 2)) seen = word_.load();
-    if ((seen & has_sleepers) != 0) platform::futex_wake(word_);
+    return (seen & has_sleepers) != 0 ? std::max(platform::futex_wake(word_), 0) : 0;
   }
   // Wakes at most that many, and returns how many it did.
   int ring_for(int sleepers, uint32_t channels) const noexcept {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "shared/trace.h"
+
 namespace wharf {
 namespace {
 
@@ -35,6 +37,7 @@ void CommitWaiters::Sleep::take(platform::Nanos longest) const {
 
 void CommitWaiters::announce(LogPoint confirmed) const noexcept {
   const bool is_news = node_.announced.raise(confirmed);
+  if (is_news) trace(region_, "confirm", confirmed.commit);
   wake_some();
   if (is_news) Bell(node_.confirmed_bell).ring();
 }

@@ -7,6 +7,7 @@
 
 #include "shared/commit_waiters.h"
 #include "shared/node.h"
+#include "shared/trace.h"
 
 namespace wharf {
 
@@ -55,6 +56,7 @@ inline void tell_node_of_flush(const Region& region) noexcept {
 }
 inline void tell_node_of_durable(const Region& region) noexcept {
   if (!is_node(region)) return;
+  trace(region, "durable", region->flush.durable.point().commit);
   region.diag().note_durable_on_node(number_of(region->flush.durable.load()));
   announce_confirmed(region);
   Bell(region->node.relay_bell).ring();

@@ -13,14 +13,16 @@ namespace wharf {
 // For one wait, by one thread.
 class Waiter {
  public:
-  explicit Waiter(WaitState& state) : state_(state) {}
+  explicit Waiter(WaitState& state) : Waiter(state.bell, state.wakings) {}
+  // For those who are woken one at a time, and so have bells of their own.
+  Waiter(BellState& bell, Atomic<uint32_t>& wakings) : bell_(bell), wakings_(wakings) {}
 
   // Call it after each look. It returns at once if the bell has rung since the last call, or since the waiter was made.
   // With few others it sleeps for `nap` at most.
   void sleep(platform::Nanos nap, const Deadline& deadline) {
-    Bell(state_.bell).wait(signal_, deadline.nap(std::max(nap, nap_in_company_)));
-    signal_ = Bell(state_.bell).signal();
-    const uint32_t wakings = state_.wakings.fetch_add(1) + 1;
+    bell_.wait(signal_, deadline.nap(std::max(nap, nap_in_company_)));
+    signal_ = bell_.signal();
+    const uint32_t wakings = wakings_.fetch_add(1) + 1;
     nap_in_company_ = (wakings - std::exchange(wakings_seen_, wakings)) * time_between_looks;
   }
 
@@ -29,9 +31,10 @@ class Waiter {
  private:
   static constexpr platform::Nanos time_between_looks = 100 * platform::microsecond;  // by all together
 
-  WaitState& state_;
-  uint32_t signal_ = Bell(state_.bell).signal();
-  uint32_t wakings_seen_ = state_.wakings.load();
+  Bell bell_;
+  Atomic<uint32_t>& wakings_;
+  uint32_t signal_ = bell_.signal();
+  uint32_t wakings_seen_ = wakings_.load();
   platform::Nanos nap_in_company_ = 0;
 };
 

@@ -47,8 +47,6 @@ class FreeSpace {
   void release(Extent blocks);
   void release(Copies copies);
 
-  bool was_released(uint32_t taken_block) const { return free_.overlaps({taken_block, 1}); }
-
   MetadataTree& tree() { return tree_; }
   void open(uint64_t leaf);                  // unless the disk cannot read it: then it stays as it is
   std::vector<Extent> last_extents() const;  // all that the last root has free, in order

@@ -23,7 +23,9 @@ inline constexpr uint64_t feed_feature = 1;  // the pages may hold a feed, which
 inline constexpr uint64_t delta_buffers_feature =
     2;  // the root ends with the top of the delta buffers, and some are in use
 inline constexpr uint64_t mirror_serials_feature = 4;  // a mirror counts only if it bears this root's serial
-inline constexpr uint64_t known_features = feed_feature | delta_buffers_feature | mirror_serials_feature;
+inline constexpr uint64_t nonces_feature = 8;          // the pages may hold the tree of tree/nonces.h
+inline constexpr uint64_t known_features =
+    nonces_feature | feed_feature | delta_buffers_feature | mirror_serials_feature;
 
 struct RootHeader {
   static constexpr uint64_t magic_number = 0x6F6F'5266'7261'6857;  // "WharfRoo"

@@ -45,7 +45,6 @@ Place RootWriter::write(Buffer& bytes) {
   const Extent blocks = free_.take(grid().blocks_for(size));
   make_room(root_.end);
   std::ranges::fill(bytes.extend(grid().offset_of_block(blocks.count) - size), '\0');
-  before_part(blocks.first, bytes.span());
   overwrite(blocks, bytes.span());
   bytes_written_ += bytes.size();
   return {grid().offset_of_block(blocks.first), size};

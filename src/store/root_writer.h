@@ -54,15 +54,11 @@ class RootWriter {
 
  protected:
   void avoid(Extent blocks) { free_.avoid(blocks); }
-  bool keeps(uint32_t written_block) const {
-    return written_block < root_.end && !free_.was_released(written_block);
-  }
   bool is_tight() const { return !source_.mends; }
 
  private:
   virtual void make_room(uint32_t /*end*/) {}                  // before blocks that were taken are written
   virtual void inspect(std::span<const Copies> /*places*/) {}  // the same, for those of the metadata blocks
-  virtual void before_part(uint32_t /*block*/, ByteSpan /*bytes*/) {}  // for each call of `write`
   size_t move_metadata_blocks_if(const std::function<bool(Copies)>& wanted, size_t most);
   std::vector<Copies> take_blocks_for_metadata_blocks();
   void write_metadata_blocks(const std::vector<Copies>& places, ByteSpan metadata_blocks);

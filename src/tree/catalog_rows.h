@@ -1,4 +1,4 @@
-// Reading and writing the rows of the catalogue's trees, for tables.cpp, hidden.cpp and epochs.cpp alone.
+// Reading and writing the rows of the catalogue's trees, for tables.cpp, hidden.cpp, epochs.cpp and nonces.cpp alone.
 #pragma once
 
 #include "tree/cursor.h"

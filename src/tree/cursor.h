@@ -54,6 +54,14 @@ class Cursor {
     return ++at.index < at.node.count() ? load_row() : leave_leaf(Direction::forward);
   }
   bool previous() { return valid_ && step_back(); }
+  // From a row. Returns through how many rows.
+  uint32_t skip_to_end_of_leaf() {
+    Step& at = path_.leaf();
+    const uint32_t rows = at.node.count() - 1 - at.index;
+    at.index += rows;
+    load_row();
+    return rows;
+  }
 
   // The current row, until the next move.
   bool valid() const { return valid_; }

@@ -7,6 +7,7 @@
 #include "base/plain_reader.h"
 #include "tree/catalog_rows.h"
 #include "tree/leaks.h"
+#include "tree/nonces.h"
 #include "tree/space.h"
 
 namespace wharf::tree {
@@ -44,6 +45,11 @@ void forget_oldest_epochs(PageEditor& pages, uint64_t count) {
   }
 }
 
+bool is_list_unreadable(PageReader& pages) {
+  const auto read_all = [&] { search_ended_epochs(pages, [](const Epoch& /*epoch*/) { return false; }); };
+  return caught(read_all, Errc::corrupt, Errc::io).has_value();
+}
+
 }  // namespace
 
 std::optional<Epoch> newest_epoch(PageReader& pages, LogPoint end) {
@@ -54,7 +60,7 @@ std::optional<Epoch> newest_epoch(PageReader& pages, LogPoint end) {
 
 void set_newest_epoch(PageEditor& pages, const Epoch& epoch) {
   change_root_record(pages, [&](RootRecord& root) {
-    root.epoch_tag = epoch.tag;
+    root.epoch_tag = root.nonces_tag = epoch.tag;
     root.epoch_first = epoch.first;
     root.epoch_begin = epoch.begin;
   });
@@ -77,7 +83,8 @@ std::optional<Epoch> search_ended_epochs(PageReader& pages,
 }
 
 bool lists_ended_commit(ByteSpan page, uint64_t tag, CommitNumber commit) {
-  if (std::string_view(page.data(), page.size()).find(pack(tag)) == std::string_view::npos) return false;
+  const std::string high_bytes = pack(tag).substr(nonce_bits / 8);
+  if (std::string_view(page.data(), page.size()).find(high_bytes) == std::string_view::npos) return false;
   const PageId leaf = header_of(page).id;
   const auto build = [&](PageId id, MutableBytes into) {
     if (id != leaf) throw Error(Errc::corrupt, "it is no leaf");
@@ -87,7 +94,7 @@ bool lists_ended_commit(ByteSpan page, uint64_t tag, CommitNumber commit) {
   std::optional<Epoch> epoch;
   unrecorded(
       "the page may be of any other kind", [&] { epoch = epoch_with(pages, leaf, commit); }, Errc::corrupt);
-  return epoch && epoch->tag == tag;
+  return epoch && is_same_epoch(epoch->tag, tag);
 }
 
 void add_ended_epoch(PageEditor& pages, const Epoch& epoch) {
@@ -113,12 +120,12 @@ void make_room_for_epoch(PageEditor& pages) {
 }
 
 bool has_unreadable_epochs(PageReader& pages) {
-  const auto read_all = [&] { search_ended_epochs(pages, [](const Epoch& /*epoch*/) { return false; }); };
-  return caught(read_all, Errc::corrupt, Errc::io).has_value();
+  return is_list_unreadable(pages) || has_unreadable_nonces(pages);
 }
 
 void forget_unreadable_epochs(PageEditor& pages) {
-  if (!has_unreadable_epochs(pages)) return;
+  if (has_unreadable_nonces(pages)) forget_nonces(pages);
+  if (!is_list_unreadable(pages)) return;
   reached("tree.forgot_epochs");
   change_root_record(pages, [](RootRecord& root) { root.ended_epochs = root.epochs_root = 0; });
   note_leaks(pages);

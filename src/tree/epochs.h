@@ -37,6 +37,7 @@ void add_ended_epoch(PageEditor& pages, const Epoch& epoch);
 void make_room_for_epoch(PageEditor& pages);
 
 // A tree with a page that cannot be read is forgotten whole, and its pages become leaks (leaks.h).
+// These two cover the nonces' tree as well.
 bool has_unreadable_epochs(PageReader& pages);
 void forget_unreadable_epochs(PageEditor& pages);
 

@@ -47,7 +47,7 @@ std::vector<PageId> catalogue_pages(PageReader& pages) {
   unrecorded("the list has what can still be found", read_root_page, Errc::corrupt, Errc::io);
   if (root.has_space_page != 0) found.insert(space_page);
   for (const auto field : catalogue_roots) {
-    if (field != &RootRecord::epochs_root) add_tree(root.*field);
+    if (field != &RootRecord::epochs_root && field != &RootRecord::nonces_root) add_tree(root.*field);
   }
   for (const LayerSet& set : published.oldest_first()) {
     add_tree(set.directory.root);

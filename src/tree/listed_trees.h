@@ -21,12 +21,13 @@ struct ListedTree {
 
 inline constexpr std::array catalogue_roots{&RootRecord::names_root,   &RootRecord::tables_root,
                                             &RootRecord::hidden_root,  &RootRecord::epochs_root,
-                                            &RootRecord::volumes_root, &RootRecord::fed_tables_root};
+                                            &RootRecord::volumes_root, &RootRecord::fed_tables_root,
+                                            &RootRecord::nonces_root};
 
 std::vector<ListedTree> list_trees(PageReader& pages);  // the catalogue's first
 
 // The root page, the space page and the nodes of the catalogue's trees, in rising order, but for those that damage hides.
-// The epochs are left out, since no table needs them. It reads no leaf that has a parent.
+// The epochs and nonces are left out, since no table needs them. It reads no leaf that has a parent.
 std::vector<PageId> catalogue_pages(PageReader& pages);
 
 }  // namespace wharf::tree

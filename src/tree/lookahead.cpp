@@ -6,7 +6,7 @@
 namespace wharf::tree {
 
 // It goes down a level at a time, so that branches are asked for together too.
-size_t Lookahead::ask(PageReader& pages, PageId root, const std::vector<std::string_view>& keys) {
+size_t Lookahead::ask(PageReader& pages, PageId root, const std::vector<std::string>& keys) {
   std::vector<PageId> nodes(keys.size(), root);  // the one that each key has reached
   const auto descend = [&] {
     for (uint32_t level = read_node(pages, root).node.level(); level > 0; --level) {

@@ -2,7 +2,7 @@
 // reads one after another. While pages come from memory, it does nothing.
 #pragma once
 
-#include <string_view>
+#include <string>
 #include <vector>
 
 #include "base/page.h"
@@ -15,17 +15,17 @@ class Lookahead {
 
   // Call it before the read of each key, in rising order. That key is at `from`. A page that cannot be read is left for the
   // read that needs it to report.
-  void before_key(PageReader& pages, PageId root, auto from, auto end, const auto& key_of) {
+  void before_key(PageReader& pages, PageId root, const auto& from, const auto& end, const auto& key_of) {
     if (covered_ > 0 && --covered_ > 0) return;
     if (!pages.waits_for_disk()) return;
-    std::vector<std::string_view> keys;
-    for (; from != end && keys.size() < keys_max; ++from) keys.push_back(key_of(*from));
+    std::vector<std::string> keys;  // copies, since a key may last only until its iterator moves
+    for (auto at = from; at != end && keys.size() < keys_max; ++at) keys.emplace_back(key_of(*at));
     covered_ = ask(pages, root, keys);
   }
 
  private:
   // Returns for how many keys it asked.
-  static size_t ask(PageReader& pages, PageId root, const std::vector<std::string_view>& keys);
+  static size_t ask(PageReader& pages, PageId root, const std::vector<std::string>& keys);
 
   size_t covered_ = 0;
 };

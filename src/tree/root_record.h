@@ -25,6 +25,10 @@ struct RootRecord {
   PageId volumes_root;       // 0 unless there is a feed; see volumes.h
   PageId fed_tables_root;    // see feed/settings.h
   uint64_t volumes_version;  // raised so that the page changes with every volume's record
+  CommitNumber nonces_from;  // the first commit that had a nonce, or 0; see nonces.h
+  uint64_t nonces_tag;       // `epoch_tag`, unless a release that does not know that tree has written since
+  PageId nonces_root;
+  uint32_t spare;
 };
 // The rest of root_page, from here on, belongs to the layer above.
 inline constexpr uint32_t root_record_bytes_max = 128;

@@ -33,6 +33,8 @@ struct Parts {
 // published. Returns the id of the first hidden tree that it left to be freed, or 0.
 uint64_t apply(PageEditor& pages, Catalog& catalog, const WriteSet& writes, Parts parts);
 
+void put_row(PageEditor& pages, const Shape& shape, Bytes key, Bytes value);
+
 // Adds one to the count of commits, if there is one and the writes leave it alone. `apply` does so itself. It must come
 // before other edits. Returns the table that it changed, or 0.
 uint64_t count_commit(PageEditor& pages, Catalog& catalog, const WriteSet& writes);

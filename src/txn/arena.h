@@ -6,10 +6,10 @@
 #include <cstring>
 #include <memory>
 #include <memory_resource>
+#include <span>
 #include <utility>
 #include <vector>
 
-#include "platform/process.h"
 #include "tree/keys.h"
 #include "txn/spare_buffers.h"
 #include "wharf/wharf.h"
@@ -36,22 +36,26 @@ class Arena final : std::pmr::memory_resource {
     return {to, bytes.size()};
   }
   std::pmr::memory_resource* memory() { return this; }
+  template <class Object>
+  Object* keep(const Object& object) {
+    static_assert(std::is_trivially_destructible_v<Object>);
+    return new (do_allocate(sizeof object, alignof(Object))) Object(object);
+  }
 
   Mark mark() const { return top_; }
+  Mark bottom() const { return {0, kept_bytes, kept_.get(), kept_bytes}; }
+  uint64_t bytes_since(const Mark& mark) const;
   // The lowest mark, from `mark` up, that has `piece` below it. Any bytes that are not the arena's are below all.
   Mark mark_above(const Mark& mark, Bytes piece) const {
     if (piece.empty()) return mark;
-    const auto lies_in = [&](const void* start, size_t bytes) {
-      return std::bit_cast<uintptr_t>(piece.data()) - std::bit_cast<uintptr_t>(start) < bytes;
-    };
     const auto past_piece = [&](Mark from) {
       const size_t bytes = piece.data() + piece.size() - static_cast<char*>(from.next);
       return Mark{from.blocks, from.block_bytes, static_cast<char*>(from.next) + bytes, from.left - bytes};
     };
-    if (lies_in(mark.next, mark.left)) return past_piece(mark);
+    if (lies_in(piece, mark.next, mark.left)) return past_piece(mark);
     for (size_t index = mark.blocks; index < blocks_.size(); ++index) {
       const Buffer& block = blocks_[index];
-      if (lies_in(block.data(), block.size()))
+      if (lies_in(piece, block.data(), block.size()))
         return past_piece({index + 1, block.size(), const_cast<char*>(block.data()), block.size()});
     }
     return mark;
@@ -61,30 +65,25 @@ class Arena final : std::pmr::memory_resource {
     blocks_.resize(mark.blocks);
     top_ = mark;
   }
+  // The same for all blocks in which none of those pieces lies. Every mark is void.
+  void take_back_all_but(std::span<const Bytes> pieces) noexcept;
   void reset() {
-    for (; spares_ != nullptr && !blocks_.empty(); blocks_.pop_back())
-      spares_->give_back(std::move(blocks_.back()));
-    rewind(bottom());
+    if (!blocks_.empty()) release_blocks(0);
+    top_ = bottom();
   }
 
  private:
   static constexpr size_t kept_bytes = 16 << 10;
-  // To fault in the small pages of a larger block costs more than to fill them.
-  static constexpr size_t huge_block_bytes_min = 4 << 20;
 
-  Mark bottom() const { return {0, kept_bytes, kept_.get(), kept_bytes}; }
-
+  static bool lies_in(Bytes piece, const void* start, size_t bytes) {
+    return std::bit_cast<uintptr_t>(piece.data()) - std::bit_cast<uintptr_t>(start) < bytes;
+  }
   void* do_allocate(size_t bytes, size_t alignment) override {
-    while (std::align(alignment, bytes, top_.next, top_.left) == nullptr) {
-      const size_t size = std::max(bytes + alignment, top_.block_bytes + top_.block_bytes / 2);
-      Buffer block = spares_ != nullptr ? spares_->take(size) : Buffer();
-      char* const start = block.extend(size).data();
-      blocks_.push_back(std::move(block));
-      if (size >= huge_block_bytes_min) platform::prefer_huge_pages(start, size);
-      top_ = {blocks_.size(), size, start, size};
-    }
+    while (std::align(alignment, bytes, top_.next, top_.left) == nullptr) add_block(bytes + alignment);
     return take(bytes);
   }
+  void add_block(size_t bytes_min);
+  void release_blocks(size_t kept);
   void* take(size_t bytes) {
     top_.left -= bytes;
     return std::exchange(top_.next, static_cast<char*>(top_.next) + bytes);

@@ -7,7 +7,6 @@
 #include "commit/commit_loop.h"
 #include "handle/standby.h"
 #include "history/epoch_opener.h"
-#include "history/tokens.h"
 #include "txn/bookmarks.h"
 #include "txn/first_values.h"
 #include "txn/update.h"
@@ -33,6 +32,12 @@ struct Run {
   std::exception_ptr thrown;
 };
 
+// The commit before a step.
+struct Seen {
+  CommitNumber number = 0;
+  uint64_t token = 0;
+};
+
 // Carries a body's exception past the engine's handlers, in a child that the body has forked.
 struct Forked {
   std::exception_ptr thrown;
@@ -40,12 +45,15 @@ struct Forked {
 
 class Batch final : public PendingCommit {
  public:
-  Batch(Engine& engine, Workspace& workspace, size_t first, size_t count, const IndexedBody& body)
+  Batch(Engine& engine, Workspace& workspace, size_t first, size_t count, const IndexedBody& body,
+        Nanos limit)
       : engine_(engine),
         workspace_(workspace),
         body_(body),
         first_(first),
-        size_(std::min(count, members_max)) {}
+        size_(std::min(count, members_max)) {
+    deadline_.limit_to(limit);
+  }
 
   // It may append no ticket.
   void run(std::vector<Ticket>& tickets) {
@@ -67,10 +75,10 @@ class Batch final : public PendingCommit {
 
     const std::exception_ptr thrown = runs_[size_ - 1].thrown;
     Ordered last{.position = position.value_or(workspace_.position()), .wrote = position.has_value()};
-    const Point seen = last.wrote ? seen_ : workspace_.lane().point();
+    const Seen seen = last.wrote ? seen_ : Seen{.token = workspace_.lane().token()};
     const std::span ended = std::span(runs_).first(size_ - (thrown ? 1 : 0));
     last.commits = std::ranges::count(ended, true, &Run::writes);
-    last.token = token_of(last.wrote ? Point{epoch_opener_.tag(), seen.number + last.commits} : seen);
+    last.token = last.wrote ? epoch_opener_.token_of(seen.number + last.commits) : seen.token;
     const Wait wait = thrown ? Wait::until_durable : Wait::deferred;
     // A ticket vouches for what its transaction read, so with no write to confirm, the round comes first.
     if (!last.wrote) complete(engine_, workspace_, last, wait, deadline_);
@@ -90,19 +98,20 @@ class Batch final : public PendingCommit {
   Committer& committer() override { return workspace_.lane().committer(); }
   bool queues() const override { return true; }
   bool is_batch() const override { return true; }
+  bool keeps_up() const override { return !is_forwarded_; }
 
   // A replaced primary has the commit that the first members saw, though there are later ones. Only the confirmation of
   // the write that follows them shows that there were none, so on a node they get its ticket.
-  void append_tickets(std::vector<Ticket>& tickets, std::span<const Run> ended, Point seen,
+  void append_tickets(std::vector<Ticket>& tickets, std::span<const Run> ended, Seen seen,
                       const Ordered& last) {
     const uint64_t least = last.wrote && is_of_cluster(committer().region()) ? 1 : 0;
     uint64_t written = 0;
     for (const Run& run : ended) {
       if (run.writes) ++written;
       const uint64_t ahead = std::max(written, least);
-      tickets.push_back(ahead == 0 ? Ticket{number_of(workspace_.position()), token_of(seen)}
-                                   : Ticket{number_of(last.position),
-                                            token_of({epoch_opener_.tag(), seen.number + ahead})});
+      tickets.push_back(ahead == 0
+                            ? Ticket{number_of(workspace_.position()), seen.token}
+                            : Ticket{number_of(last.position), epoch_opener_.token_of(seen.number + ahead)});
     }
   }
 
@@ -133,20 +142,22 @@ class Batch final : public PendingCommit {
 
   void build_members(Draft& draft) {
     const ScopeExit let_go([&]() noexcept { bookmarks_.clear(); });
-    // Only a member that comes before any write needs the epoch of what was seen.
-    seen_ = {0, committer().seen_commit()};
+    // Only a member that comes before any write needs the token of what was seen.
+    seen_ = {committer().seen_commit()};
     FirstValues first_values;
     for (building_ = 0; building_ < size_; ++building_) {
-      const bool is_fresh = !still_holds(runs_[building_], draft);
+      const bool is_fresh = !still_holds(runs_[building_], draft) || meets_appliers_claim();
       if (is_fresh && !run_body(draft)) return;
       const Run& run = runs_[building_];
       if (run.thrown) return cut_before(building_ + 1, 0);
       if (!run.writes) {
-        if (building_ == 0) seen_ = workspace_.lane().point();
+        if (building_ == 0) seen_.token = workspace_.lane().token();
         continue;
       }
       const WriteSet& writes = workspace_.writes_of(building_);
-      if (engine_.claims().has_elder(writes, rank_, is_fresh, claims_seen_[building_]))
+      is_forwarded_ |= writes.sender().has_value();
+      if (!writes.has_claim_watch() &&
+          engine_.claims().has_elder(writes, rank_, is_fresh, claims_seen_[building_]))
         return cut_before(building_);
       if (!first_values.try_add(workspace_, writes)) return cut_before(building_, 0);
       add_small_commit(
@@ -155,6 +166,12 @@ class Batch final : public PendingCommit {
       // The catalogue is as of the draft's start.
       if (draft.edited(tree::root_page) != nullptr) return cut_before(building_ + 1, 0);
     }
+  }
+
+  bool meets_appliers_claim() const {
+    if (!runs_[building_].writes) return false;
+    const WriteSet& writes = workspace_.writes_of(building_);
+    return writes.has_claim_watch() && writes.sender().value().meets_new_claim(writes);
   }
 
   uint64_t first_part() const { return building_ * parts_per_member; }
@@ -231,10 +248,11 @@ class Batch final : public PendingCommit {
   size_t building_ = 0;
   size_t ever_run_ = 0;  // so many members
   uint32_t slow_reruns_ = 0;
+  bool is_forwarded_ = false;
   Deadline deadline_ = engine_.handle().deadline();
   Claims::Rank rank_;
   EpochOpener epoch_opener_;
-  Point seen_;  // the last commit before this build
+  Seen seen_;  // the last commit before this build
   std::array<Run, members_max> runs_{};
   std::array<SmallEvents, members_max> events_;
   std::array<uint64_t, members_max> claims_seen_{};
@@ -245,21 +263,21 @@ class Batch final : public PendingCommit {
 }  // namespace
 
 void update_many(Engine& engine, Workspace& workspace, size_t count, const IndexedBody& body,
-                 std::vector<Ticket>& tickets) {
+                 std::vector<Ticket>& tickets, Nanos limit) {
   const size_t before = tickets.size();
   const auto next = [&] { return tickets.size() - before; };
   while (next() < count) {
     size_t loners = 1;
     if (count - next() > 1) {
       engine.handle().before_transaction();
-      const auto batch = std::make_unique<Batch>(engine, workspace, next(), count - next(), body);
+      const auto batch = std::make_unique<Batch>(engine, workspace, next(), count - next(), body, limit);
       batch->run(tickets);
       loners = batch->loners();
     }
     for (; loners > 0; --loners) {
       tickets.reserve(std::bit_ceil(tickets.size() + 1));
       tickets.push_back(update(
-          engine, workspace, [&] { return body(next()); }, Wait::deferred));
+          engine, workspace, [&] { return body(next()); }, Wait::deferred, limit));
     }
   }
 }

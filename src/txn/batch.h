@@ -14,8 +14,9 @@ namespace wharf::txn {
 // Runs the transaction with that index on the workspace. False if it has rolled itself back.
 using IndexedBody = std::function<bool(size_t index)>;
 
-// Does what deferred updates of 0 to `count` - 1 would, and appends each one's ticket once it is ordered.
+// Does what deferred updates of 0 to `count` - 1 would, and appends each one's ticket once it is ordered. For `limit`,
+// which each record has anew, see Deadline::limit_to.
 void update_many(Engine& engine, Workspace& workspace, size_t count, const IndexedBody& body,
-                 std::vector<Ticket>& tickets);
+                 std::vector<Ticket>& tickets, platform::Nanos limit = Deadline::forever);
 
 }  // namespace wharf::txn

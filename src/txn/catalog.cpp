@@ -5,6 +5,7 @@
 #include "tree/catalog.h"
 #include "tree/cursor.h"
 #include "txn/commit_count.h"
+#include "txn/forward_tables.h"
 
 namespace wharf::txn {
 namespace {
@@ -44,6 +45,10 @@ Shape resolve(PageReader& pages, const PublishedSets& published, uint64_t table)
 }
 
 }  // namespace
+
+FeedDetail feed_detail_of(PageReader& pages, Bytes table) {
+  return is_forward_table(table) ? FeedDetail::none : feed::detail_of(pages, table);
+}
 
 void Catalog::refresh(PageReader& pages) {
   const LogPosition stamp = pages.read(tree::root_page).stamp();
@@ -98,7 +103,7 @@ const feed::FeedStore& Catalog::feed_store(PageReader& pages) {
 const FedTable& Catalog::fed(PageReader& pages, uint64_t table) {
   if (const auto found = fed_.find(table); found != fed_.end()) return found->second;
   const std::string name = name_of(pages, table);
-  return fed_[table] = {name, feed::detail_of(pages, name)};
+  return fed_[table] = {name, feed_detail_of(pages, name)};
 }
 
 std::string Catalog::name_of(PageReader& pages, uint64_t table) const {
@@ -125,6 +130,7 @@ std::vector<std::string> Catalog::names(PageReader& pages) const {
       }
     }
   }
+  std::erase_if(names, is_forward_table);
   return {names.begin(), names.end()};
 }
 

@@ -26,6 +26,8 @@ struct Shape {
   bool operator==(const Shape&) const = default;
 };
 
+FeedDetail feed_detail_of(PageReader& pages, Bytes table);
+
 // It keeps shapes for as long as the root page is the same. Each call takes pages that have the root
 // page last given to `refresh`.
 class Catalog {

@@ -18,13 +18,13 @@ constexpr size_t leaves_per_read = 5;
 
 }  // namespace
 
-feed::Signature sign(const Committer& committer, const Options& options) {
-  return {committer.next_point(), glance_at_clock(boot_of(committer.region())), options.label};
+feed::Signature sign(Committer& committer, Bytes label) {
+  return {committer.next_point(), glance_at_clock(boot_of(committer.region())), label};
 }
 
 Changes::Fed Changes::fed(uint64_t id, const TableWrites* table) {
   if (table != nullptr && table->created)
-    return {id, table->name, table->dropped ? FeedDetail::none : feed::detail_of(view_.pages, table->name)};
+    return {id, table->name, table->dropped ? FeedDetail::none : feed_detail_of(view_.pages, table->name)};
   const FedTable& known = view_.catalog.fed(view_.pages, id);
   return {id, known.name, known.detail};
 }
@@ -174,8 +174,9 @@ void Changes::write_correction(feed::EventWriter& out, const Read& changed) {
   const TableWrites* const written = writes_.find(changed.table);
   const Fed corrected = fed(changed.table, written);
   if (corrected.detail <= FeedDetail::keys) return;
-  if (changed.is_point())
-    return write_row(out, corrected, changed.begin, *written->rows.find(changed.begin), false, correction);
+  if (WrittenRows::Found found; changed.is_point())
+    return write_row(out, corrected, changed.begin, *written->rows.find(changed.begin, found), false,
+                     correction);
   feed::EventBuffer rows;
   list_rows(rows, corrected, changed.range());
   out.write({.kind = ChangeKind::erase_range,

@@ -53,6 +53,6 @@ class Changes {
 };
 
 // For the commit that `committer` is building.
-feed::Signature sign(const Committer& committer, const Options& options);
+feed::Signature sign(Committer& committer, Bytes label);
 
 }  // namespace wharf::txn

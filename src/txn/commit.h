@@ -37,7 +37,8 @@ Ticket complete(Engine& engine, Workspace& workspace, const Ordered& ordered, Wa
 // Both steps, for a transaction that the caller began and would retry. A conflict is an Error.
 Ticket commit(Engine& engine, Workspace& workspace, Wait wait);
 
-// The same for an exclusive one. Returns a workspace that reads what it left, once that is durable.
-Engine::WorkspacePtr commit_and_read(Engine& engine, Engine::WorkspacePtr workspace);
+// The same for an exclusive one. Returns a workspace that reads what it left, once that is durable. It may take the one
+// that it is given.
+Engine::WorkspacePtr commit_and_read(Engine& engine, Engine::WorkspacePtr& workspace);
 
 }  // namespace wharf::txn

@@ -49,12 +49,14 @@ std::string where_it_lost(Workspace& workspace) {
 void note_writes(Workspace& workspace) noexcept {
   if (!workspace.stopwatch().is_sample_due()) return;
   size_t keys = 0;
-  for (const auto& [table, writes] : workspace.writes().tables()) {
-    for (const auto& row : writes.rows) {
-      if (++keys > sampled_keys_max) return;
-      diag::note_writer(workspace.handle().diag(), table, row.first);
+  unrecorded("it is only a sample, and a walk through spilled rows can fail", [&] {
+    for (const auto& [table, writes] : workspace.writes().tables()) {
+      for (const auto& row : writes.rows) {
+        if (++keys > sampled_keys_max) return;
+        diag::note_writer(workspace.handle().diag(), table, row.first);
+      }
     }
-  }
+  });
 }
 
 }  // namespace wharf::txn

@@ -3,6 +3,7 @@
 #include "base/hooks.h"
 #include "shared/confirmed.h"
 #include "txn/disclosure.h"
+#include "txn/forward/sender.h"
 
 namespace wharf::txn {
 namespace {
@@ -75,11 +76,17 @@ Engine::WorkspacePtr Engine::begin(Mode mode, Fresh fresh, const ExclusiveOption
   // After outcome_unknown a plain snapshot is taken as the last word, even if it would otherwise be local.
   const std::optional<Outcomes::Doubts> doubts =
       fresh >= Fresh::usual && mode != Mode::exclusive ? handle_.outcomes().unsettled_doubts() : std::nullopt;
-  if (fresh == Fresh::usual) fresh = handle_.options().local_reads && !doubts ? Fresh::local : Fresh::latest;
+  const bool forwards =
+      is_in_quorum(handle_.log().region()) && forward::Outbox::exists(handle_.log().region());
+  const bool is_in_doubt = doubts || (forwards && forward::has_own_orphans(handle_.log().region()));
+  if (fresh == Fresh::usual)
+    fresh = handle_.options().local_reads && !is_in_doubt ? Fresh::local : Fresh::latest;
   WorkspacePtr result = mode == Mode::reading ? nullptr : workspace_for_writing();
   const auto take_snapshot = [&] {
     pin_fresh(handle_, fresh, [&]() -> Lane& {
       if (!result) result = workspace();
+      // After the round, since a new session has no outbox until its relay has heard from the cluster.
+      if (fresh >= Fresh::latest) forward::settle_orphans(handle_);
       handle_.before_transaction();
       mode == Mode::exclusive ? pin_exclusively(*result, *options) : pin(*result, mode, fresh);
       return result->lane();

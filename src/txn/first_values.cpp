@@ -2,23 +2,30 @@
 
 namespace wharf::txn {
 
+FirstValues::Digest FirstValues::look_up(Workspace& workspace, uint64_t table, Bytes key) {
+  const Shape& shape = workspace.view().shape(table);
+  Lane& lane = workspace.lane();
+  const tree::Found found = lane.beneath_draft([&] { return find_committed(lane, shape, key); });
+  Digest digest;
+  if (found.value) digest.size = found.value->size();
+  if (found.value && !found.value->is_large()) digest.hash = std::hash<Bytes>()(found.value->local);
+  return digest;
+}
+
 bool FirstValues::try_add(Workspace& workspace, const WriteSet& writes) {
-  const std::hash<Bytes> hash;
   for (const auto& [table, written] : writes.tables()) {
     for (const auto& [key, write] : written.rows) {
       const auto [entry, is_first] = digests_.try_emplace({table, key});
-      Digest& first = entry->second;
+      if (is_first) continue;
+      if (!entry->second) entry->second = look_up(workspace, table, key);
+      const Digest first = entry->second.value();
       const auto may_have_been = [&](Bytes value) {
-        return first.size == value.size() && (!first.hash || first.hash == hash(value));
+        return first.size == value.size() && (!first.hash || first.hash == std::hash<Bytes>()(value));
       };
-      if (is_first) {
-        const tree::Found found = find_committed(workspace.lane(), workspace.view().shape(table), key);
-        if (found.value) first.size = found.value->size();
-        if (found.value && !found.value->is_large()) first.hash = hash(found.value->local);
-      } else if (write.kind == Write::Kind::erase ? !first.size
-                 : write.kind == Write::Kind::put
-                     ? may_have_been(write.value)
-                     : may_have_been(workspace.sum(table, key, write.amount, std::nullopt).bytes())) {
+      if (write.kind == Write::Kind::erase ? !first.size
+          : write.kind == Write::Kind::put
+              ? may_have_been(write.value)
+              : may_have_been(workspace.sum(table, key, write.amount, std::nullopt).bytes())) {
         return false;
       }
     }

@@ -20,8 +20,10 @@ class FirstValues {
     std::optional<size_t> hash;    // none for a value with pages of its own, which are not read
   };
 
-  // By table and key, whose bytes are the write sets'.
-  std::map<std::pair<uint64_t, Bytes>, Digest> digests_;
+  static Digest look_up(Workspace& workspace, uint64_t table, Bytes key);
+
+  // By table and key, whose bytes are the write sets'. A row is looked up only when it is written a second time.
+  std::map<std::pair<uint64_t, Bytes>, std::optional<Digest>> digests_;
 };
 
 }  // namespace wharf::txn

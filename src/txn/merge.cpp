@@ -50,8 +50,9 @@ std::optional<KeyRange> TreeSource::erased_around(Bytes key) {
 }
 
 bool BufferSource::seek(std::optional<Bytes> key, Direction direction) {
+  if (direction == Direction::backward) return writes->rows.seek_before(row, key);
   row = key ? writes->rows.lower_bound(*key) : writes->rows.end();
-  return direction == Direction::forward ? row != writes->rows.end() : step(direction);
+  return row != writes->rows.end();
 }
 
 bool BufferSource::seek_past(Bytes key, Direction direction) {
@@ -61,10 +62,7 @@ bool BufferSource::seek_past(Bytes key, Direction direction) {
 }
 
 bool BufferSource::step(Direction direction) {
-  if (direction == Direction::forward) return ++row != writes->rows.end();
-  if (row == writes->rows.begin()) return false;
-  --row;
-  return true;
+  return direction == Direction::forward ? ++row != writes->rows.end() : writes->rows.step_back(row);
 }
 
 MergeCursor::MergeCursor(PageReader& pages, const Shape& shape, KeyRange range, tree::LeafObserver* observer)
@@ -116,7 +114,10 @@ bool MergeCursor::settle() {
     }
     key_ = source.key();
     stored_ = &source == &buffer_ ? nullptr : static_cast<const TreeSource*>(&source);
-    if (stored_ == nullptr) buffered_ = buffer_.row->second;
+    if (stored_ == nullptr) {
+      buffered_ = buffer_.row->second;
+      spilled_ = buffer_.row.block();
+    }
     return true;
   }
 }

@@ -93,7 +93,15 @@ class MergeCursor {
     return base_->step(direction_) && in_range(key_ = base_->key());
   }
 
-  // The same after the writes of the last seek have changed, other than by a rollback.
+  // Forward, to the last row of its leaf, if nothing could lie between. Returns through how many rows.
+  uint32_t skip_rows() {
+    if (input_count_ != 1 || !base_ || range_.end) return 0;
+    const uint32_t rows = base_->rows.skip_to_end_of_leaf();
+    key_ = base_->key();
+    return rows;
+  }
+
+  // A step after the writes of the last seek have changed, other than by a rollback.
   bool step_after_writes();
   const TableWrites* writes() const { return buffer_.writes; }
   Direction direction() const { return direction_; }
@@ -124,6 +132,7 @@ class MergeCursor {
   Bytes key_;
   const TreeSource* stored_ = nullptr;
   Write buffered_;
+  ScratchFile::Block spilled_;  // in which those two may lie
   uint32_t input_count_ = 0;
   uint32_t winner_ = 0;
   std::array<Input, layer_sets_max + 2> inputs_;  // topmost first

@@ -67,8 +67,31 @@ class ReadSet {
   Arena arena_;
 
  public:
+  // Hears of each read before it is filled in or grows.
+  class Observer {
+   public:
+    virtual ~Observer() = default;
+    virtual void will_change(size_t read, uint64_t table) = 0;
+  };
+
+  Read& edit(size_t index) {
+    if (observer != nullptr) observer->will_change(index, keys[index].table);
+    return keys[index];
+  }
+  // For when the cursors have stopped. Those that stay may have been changed.
+  void truncate(size_t count) {
+    keys.erase(keys.begin() + static_cast<ptrdiff_t>(count), keys.end());
+    by_leaf.reset();
+    distinct_.reset();
+    repeats_.clear();
+  }
   Read& add(uint64_t table, Read::Kind kind, Bytes begin) {
     by_leaf.reset();
+    if (observer != nullptr && repeats_.empty()) {
+      keys.emplace_back(table, kind, begin, arena_.memory());
+      return edit(keys.size() - 1);
+    }
+    if (observer != nullptr) observer->will_change(repeats_.back(), table);
     if (repeats_.empty()) return keys.emplace_back(table, kind, begin, arena_.memory());
     Read& read = keys[repeats_.back()];
     read.begin = begin;  // first, since it may throw
@@ -145,6 +168,7 @@ class ReadSet {
     arena_.reset();
   }
 
+  Observer* observer = nullptr;
   std::vector<Read> keys;
   std::pmr::set<Course> courses{arena_.memory()};         // only for claims
   std::optional<uint32_t> lost_on;                        // the read that validation found changed

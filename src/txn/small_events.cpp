@@ -18,9 +18,8 @@ void SmallEvents::gather(PageEditor& pages, Catalog& catalog, const WriteSet& wr
   if (!changes.has_read_rows()) right_for_ = catalog.stamp();
 }
 
-void SmallEvents::append_to(const feed::FeedStore& feed_store, Committer& committer,
-                            const Options& options) const {
-  feed::append(committer.draft(), feed_store, sign(committer, options), {.events = events_.value().bytes()});
+void SmallEvents::append_to(const feed::FeedStore& feed_store, Committer& committer, Bytes label) const {
+  feed::append(committer.draft(), feed_store, sign(committer, label), {.events = events_.value().bytes()});
 }
 
 }  // namespace wharf::txn

@@ -18,13 +18,13 @@ class SmallEvents {
   void forget() { right_for_.reset(); }  // since the writes have changed
 
   // After the other edits.
-  void append(Committer& committer, const Options& options) const {
-    if (feed_store_) append_to(*feed_store_, committer, options);
+  void append(Committer& committer, Bytes label) const {
+    if (feed_store_) append_to(*feed_store_, committer, label);
   }
 
  private:
   void gather(PageEditor& pages, Catalog& catalog, const WriteSet& writes);
-  void append_to(const feed::FeedStore& feed_store, Committer& committer, const Options& options) const;
+  void append_to(const feed::FeedStore& feed_store, Committer& committer, Bytes label) const;
 
   std::optional<feed::FeedStore> feed_store_;  // if there are events
   std::optional<feed::EventBuffer> events_;

@@ -110,6 +110,10 @@ class SortedMap {
 
   // `keep` makes a lasting copy of a key that is new.
   void assign(Key key, const Value& value, const auto& keep, const auto& on_change) {
+    assign(key, value, keep, on_change, [](const Entry& /*old*/) {});
+  }
+  void assign(Key key, const Value& value, const auto& keep, const auto& on_change,
+              const auto& before_overwrite) {
     if (empty()) {
       const Entry entry{keep(key), value};
       add_leaf(leaves_.end(), &entry, 1, leaf_entries_max);
@@ -118,6 +122,7 @@ class SortedMap {
     }
     Iterator place = is_less(back().first, key) ? Iterator(last_, last_->count) : place_of(key);
     if (place.index_ < place.leaf_->count && place->first == key) {
+      before_overwrite(*place);
       Value& stored = place.leaf_->entries[place.index_].second;
       return on_change([&stored, old = std::exchange(stored, value)] { stored = old; });
     }

@@ -9,6 +9,8 @@ namespace {
 constexpr uint32_t lookups_per_report = 1024;
 constexpr uint32_t reads_per_report = 16;
 
+}  // namespace
+
 bool same_catalog(const ReadSet& reads, const View& after) {
   for (const auto& [table, existed] : reads.tables) {
     if (after.shape(table).exists() != existed) return false;
@@ -18,8 +20,6 @@ bool same_catalog(const ReadSet& reads, const View& after) {
   }
   return !reads.listing || *reads.listing == after.catalog.names(after.pages);
 }
-
-}  // namespace
 
 bool untouched(const ReadSet& reads, const Lane& lane, LogPosition snapshot) {
   const auto unchanged = [&](PageId page) { return lane.unchanged_since(page, snapshot); };

@@ -19,6 +19,9 @@ namespace wharf::txn {
 
 enum class Verdict { holds, conflict, over_budget };
 
+// Whether the tables and names that were read are the same there.
+bool same_catalog(const ReadSet& reads, const View& after);
+
 // Whether the index alone shows that every read holds at the end of the log.
 bool untouched(const ReadSet& reads, const Lane& lane, LogPosition snapshot);
 

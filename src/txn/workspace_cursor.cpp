@@ -18,8 +18,8 @@ WorkspaceCursor::WorkspaceCursor(Workspace& workspace, Table table, Range range)
       table_(table),
       range_(std::move(range)),
       shape_(workspace.open(table)),
-      writable_(workspace.mode() != Mode::reading),
-      notes_(workspace.notes_reads() && shape_.exists()),
+      writable_(workspace.sees_writes()),
+      notes_(workspace.notes_reads_of(table.id) && shape_.exists()),
       merged_(workspace.lane(), shape_, view_of(range_), notes_ ? this : nullptr) {
   if (writable_) loan_ = workspace.loans().emplace(workspace.loans().end());
 }
@@ -114,7 +114,7 @@ bool WorkspaceCursor::step_with_care(Direction direction) {
   const bool same_read = direction == merged_.direction() && !(notes_ && is_stretch_full());
   const WriteSet& writes = workspace_.writes();
   const TableWrites* const own = writes_version_ != writes.version() ? writes.find(table_.id) : nullptr;
-  const bool leaves_written_row = own != nullptr && own->rows.find(merged_.key()) != nullptr;
+  const bool leaves_written_row = own != nullptr && own->rows.contains(merged_.key());
   leaves_written_row&& direction == merged_.direction() ? extend_streak() : end_streak();
   if (same_read && writes_version_ == writes.version()) {
     place_ = Place::lost;

@@ -20,6 +20,23 @@ class WorkspaceCursor final : private tree::LeafObserver {
     return land(merged_.step());
   }
 
+  // Steps, and gives `visit` each row until that returns false. It must not use the transaction. If this throws, the rows
+  // that it has given are not noted as read.
+  bool step_while(Direction direction, const auto& visit) {
+    if (!step(direction)) return false;
+    end_streak();
+    place_ = Place::lost;
+    bool on_row = true;
+    while (on_row && visit(key(), value())) on_row = merged_.step();
+    return arrive(on_row);
+  }
+  // Just after a move forward to a row. Steps on as far as is free, and returns through how many rows.
+  uint32_t skip_rows() {
+    const uint32_t rows = merged_.skip_rows();
+    if (rows != 0) arrive(true);
+    return rows;
+  }
+
   bool valid() const { return place_ == Place::on_row; }
   Bytes key() const { return merged_.key(); }
   Bytes value();
@@ -50,7 +67,7 @@ class WorkspaceCursor final : private tree::LeafObserver {
     return on_row;
   }
   bool stay_off_rows() const;
-  Read& read() { return workspace_.reads().keys[read_index_.value()]; }
+  Read& read() { return workspace_.reads().edit(read_index_.value()); }
   void finish_read() noexcept;
 
   Workspace& workspace_;

@@ -2,9 +2,18 @@
 
 #include <algorithm>
 
+#include "base/fail.h"
 #include "txn/counter.h"
 
 namespace wharf::txn {
+namespace {
+
+[[noreturn, gnu::cold, gnu::noinline]] void fail_too_many_savepoints() {
+  throw Error(Errc::limit_exceeded,
+              concat("a transaction has at most ", UINT32_MAX, " savepoints; split it"));
+}
+
+}  // namespace
 
 std::optional<KeyRange> TableWrites::erased_around(Bytes key) const {
   if (erased.empty()) return std::nullopt;
@@ -15,10 +24,10 @@ std::optional<KeyRange> TableWrites::erased_around(Bytes key) const {
   return found.ends_after(key) ? std::optional(found) : std::nullopt;
 }
 
-auto WriteSet::undo_log() {
-  return [this](auto step) {
+auto WriteSet::on_change(UndoLog& log) {
+  return [this, &log](auto step) {
     try {
-      to_undo(step);
+      to_undo(log, step);
     } catch (...) {
       step();
       throw;
@@ -29,27 +38,30 @@ auto WriteSet::undo_log() {
 template <class Value>
 void WriteSet::assign(SortedMap<Value>& map, Bytes key, const std::type_identity_t<Value>& value) {
   map.assign(
-      key, value, [this](Bytes bytes) { return arena_.copy(bytes); }, undo_log());
+      key, value, [this](Bytes bytes) { return arena_.copy(bytes); }, on_change(undo_));
 }
 
 TableWrites& WriteSet::writes_to(uint64_t table) {
   ++version_;
   if (const auto found = tables_.find(table); found != tables_.end()) return found->second;
-  to_undo([this, table] { tables_.erase(table); });
-  return tables_.try_emplace(table, arena_.memory()).first->second;
+  to_undo(undo_, [this, table] { tables_.erase(table); });
+  return tables_.try_emplace(table, arena_, rows_).first->second;
 }
 
-void WriteSet::set_row(TableWrites& table, Bytes key, const Write& write) {
+void WriteSet::set_row(TableWrites& table, Bytes key, Write write) {
+  write.depth = depth_;
   if (write.kind != Write::Kind::erase) table.revived_at = version_;
-  assign(table.rows, key, write);
+  table.rows.assign(key, write, on_change(row_undo_));
   totals_.bytes += key.size() + write.value.size();
 }
 
 void WriteSet::put(uint64_t table, Bytes key, Bytes value) {
-  set_row(writes_to(table), key, {.kind = Write::Kind::put, .value = arena_.copy(value)});
+  make_room(key, value);
+  set_row(writes_to(table), key, {.kind = Write::Kind::put, .value = rows_.copy(value)});
 }
 
 void WriteSet::erase(uint64_t table, Bytes key) {
+  make_room(key, {});
   set_row(writes_to(table), key, {.kind = Write::Kind::erase});
 }
 
@@ -73,29 +85,60 @@ void WriteSet::add_range(TableWrites::Ranges& ranges, KeyRange range) {
     if (range.end && (!other->second || *other->second > *range.end)) range.end = other->second;
   }
   assign(ranges, range.begin, range.end);
-  for (other = ranges.upper_bound(range.begin); is_reached(other);) other = ranges.erase(other, undo_log());
+  for (other = ranges.upper_bound(range.begin); is_reached(other);)
+    other = ranges.erase(other, on_change(undo_));
 }
 
 // Removing comes last. It can fail only where there is a savepoint, and then it can be undone.
 void WriteSet::erase(uint64_t table, KeyRange range) {
   TableWrites& writes = writes_to(table);
-  const size_t undo_count = undo_.size();
+  if (spill_ && writes.rows.may_have_spilled(range)) {
+    return erase_spilled(
+        table, {std::string(range.begin), range.end ? std::optional<std::string>(*range.end) : std::nullopt});
+  }
+  const Undo *const last_kept = undo_.last, *const last_kept_of_rows = row_undo_.last;
   try {
     if (!writes.created) add_range(writes.erased, range);
-    for (auto row = writes.rows.lower_bound(range.begin);
-         row != writes.rows.end() && range.ends_after(row->first);) {
-      row = writes.rows.erase(row, undo_log());
-    }
+    writes.rows.erase(range, depth_, on_change(row_undo_));
   } catch (...) {
-    undo_to(undo_count);
+    row_undo_.undo_to(last_kept_of_rows);
+    undo_.undo_to(last_kept);
     throw;
   }
   totals_.bytes += range.begin.size() + range.end.value_or("").size();
 }
 
+// A run cannot change, so each of its rows is erased by itself. That may spill, and may fail half-way.
+void WriteSet::erase_spilled(uint64_t table, const Range& range) {
+  constexpr size_t keys_at_once = 1024;
+  savepoint(0);
+  const Depth depth = depth_;
+  try {
+    TableWrites& writes = writes_to(table);
+    const KeyRange keys = view_of(range);
+    if (!writes.created) add_range(writes.erased, keys);
+    for (std::string from = range.begin;;) {
+      std::vector<std::string> found;
+      for (auto row = writes.rows.lower_bound(from);
+           row != writes.rows.end() && keys.ends_after(row->first) && found.size() < keys_at_once; ++row) {
+        if (row->second.kind != Write::Kind::erase) found.emplace_back(row->first);
+      }
+      for (const std::string& key : found) erase(table, key);
+      if (found.size() < keys_at_once) break;
+      from = found.back();
+    }
+    totals_.bytes += keys.begin.size() + keys.end.value_or("").size();
+  } catch (...) {
+    rollback_to_depth(depth);
+    throw;
+  }
+}
+
 bool WriteSet::add(uint64_t table, Bytes key, uint64_t amount) {
+  make_room(key, {});
   TableWrites& writes = writes_to(table);
-  const Write* const row = writes.rows.find(key);
+  WrittenRows::Found found;
+  const Write* const row = writes.rows.find(key, found);
   Write earlier{.kind = writes.created || writes.erased_around(key) ? Write::Kind::erase : Write::Kind::add};
   if (row != nullptr) earlier = *row;
 
@@ -113,7 +156,7 @@ bool WriteSet::add(uint64_t table, Bytes key, uint64_t amount) {
 
 void WriteSet::create_table(uint64_t table, Bytes name) {
   TableWrites& writes = writes_to(table);
-  to_undo([&writes] { writes.created = false; });
+  to_undo(undo_, [&writes] { writes.created = false; });
   writes.name = arena_.copy(name);
   assign(names_, name, table);
   writes.created = true;
@@ -122,7 +165,7 @@ void WriteSet::create_table(uint64_t table, Bytes name) {
 
 void WriteSet::drop_table(uint64_t table, Bytes name) {
   TableWrites& writes = writes_to(table);
-  to_undo([&writes, old_name = writes.name] {
+  to_undo(undo_, [&writes, old_name = writes.name] {
     writes.dropped = false;
     writes.name = old_name;
   });
@@ -133,34 +176,79 @@ void WriteSet::drop_table(uint64_t table, Bytes name) {
 }
 
 void WriteSet::savepoint(uint64_t id) {
-  marks_.push_back({id, undo_.size(), totals_, arena_.mark()});
+  if (depth_ == UINT32_MAX) fail_too_many_savepoints();
+  Mark* const mark =
+      rows_.keep(Mark{marks_, {id, depth_ + 1, undo_.last, totals_, arena_.mark()}, row_undo_.last, {}});
+  mark->rows = rows_.mark();
+  marks_ = mark;
+  ++depth_;
+  until_look_ -= sizeof(Mark);
 }
 
-void WriteSet::undo_to(size_t undo_count) {
-  for (; undo_.size() > undo_count; undo_.pop_back()) undo_.back()();
+void WriteSet::UndoLog::undo_to(const Undo* last_kept) {
+  for (; last != last_kept; last = last->earlier) last->run(*last);
+}
+
+std::optional<Depth> WriteSet::depth_of(uint64_t id) const {
+  if (id == 0) return std::nullopt;
+  for (const Mark* mark = marks_; mark != nullptr; mark = mark->earlier) {
+    if (mark->state.id == id) return mark->state.depth;
+  }
+  if (!spill_) return std::nullopt;
+  for (auto marks = spill_->marks.rbegin(); marks != spill_->marks.rend(); ++marks) {
+    if (marks->last.id - id < marks->count) return marks->last.depth - (marks->last.id - id);
+  }
+  return std::nullopt;
 }
 
 bool WriteSet::rollback_to(uint64_t id) {
-  const auto mark = std::ranges::lower_bound(marks_, id, {}, &Mark::id);
-  if (mark == marks_.end() || mark->id != id) return false;
-  undo_to(mark->undo_count);
-  totals_ = mark->totals;
-  Arena::Mark kept = mark->memory;
-  for (const Loan& loan : loans_) kept = arena_.mark_above(arena_.mark_above(kept, loan.key), loan.value);
-  arena_.rewind(kept);
-  marks_.erase(mark + 1, marks_.end());
+  const std::optional<Depth> depth = depth_of(id);
+  if (depth) rollback_to_depth(*depth);
+  return depth.has_value();
+}
+
+// It reads and writes no file, so it cannot fail.
+void WriteSet::rollback_to_depth(Depth depth) noexcept {
+  while (marks_ != nullptr && marks_->state.depth > depth) marks_ = marks_->earlier;
+  if (marks_ != nullptr) {
+    row_undo_.undo_to(marks_->row_undo);
+  } else {
+    row_undo_.last = nullptr;
+    for (auto& [id, table] : tables_) table.rows.hide_from(depth);
+    std::vector<Marks>& spilled = spill_->marks;
+    while (spilled.back().last.depth - spilled.back().count >= depth) spilled.pop_back();
+    const Depth later = std::exchange(spilled.back().last.depth, depth) - depth;
+    spilled.back().last.id -= later;
+    spilled.back().count -= later;
+  }
+  const State& state = marks_ != nullptr ? marks_->state : spill_->marks.back().last;
+  undo_.undo_to(state.undo);
+  totals_ = state.totals;
+  arena_.rewind(state.memory);
+  Arena::Mark kept = marks_ != nullptr ? marks_->rows : spill_->floor;
+  for (const Loan& loan : loans_) kept = rows_.mark_above(rows_.mark_above(kept, loan.key), loan.value);
+  rows_.rewind(kept);
+  depth_ = depth;
   rolled_back_at_ = ++version_;
-  return true;
 }
 
 void WriteSet::clear() {
-  marks_ = std::vector<Mark>();
-  undo_ = std::vector<std::function<void()>>();
+  marks_ = nullptr;
+  depth_ = 0;
+  undo_.last = row_undo_.last = nullptr;
   tables_.clear();
   names_.clear();
   arena_.reset();
+  rows_.reset();
+  if (spill_) {
+    spill_.reset();
+    last_found_ = {};
+  }
+  until_look_ = bytes_per_look;
+  held_bytes_max_ = 0;
   totals_ = {};
   last_gap_.reset();
+  sender_.reset();
 }
 
 uint64_t WriteSet::row_count() const {

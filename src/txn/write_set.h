@@ -1,23 +1,19 @@
-// A transaction's writes, held in its own memory until it commits.
+// A transaction's writes, held in its own memory until it commits. A large one spills its rows to a scratch file (written_rows.h).
 #pragma once
 
 #include <functional>
 #include <list>
 #include <map>
+#include <memory>
 #include <vector>
 
+#include "base/hooks.h"
 #include "txn/arena.h"
 #include "txn/large/layer_set.h"
 #include "txn/sorted_map.h"
+#include "txn/written_rows.h"
 
 namespace wharf::txn {
-
-struct Write {
-  enum class Kind : uint8_t { put, erase, add };
-  Kind kind = Kind::put;
-  Bytes value;          // of a put
-  uint64_t amount = 0;  // of an add, to whatever is committed
-};
 
 // A stretch that a seek found empty. Only a put or a rollback can change that, so the same seek can
 // start past it. Otherwise "erase the first row, until there is none" would take quadratic time.
@@ -31,10 +27,11 @@ struct Gap {
 
 // The ranges are erased first and the rows written after, so a row wins over a range that holds it.
 struct TableWrites {
-  using Rows = SortedMap<Write>;
+  using Rows = WrittenRows;
   using Ranges = SortedMap<std::optional<Bytes>>;  // begin to end; they never touch
 
-  explicit TableWrites(std::pmr::memory_resource* memory) : rows(memory), erased(memory), replaced(memory) {}
+  TableWrites(Arena& arena, Arena& of_rows)
+      : rows(of_rows), erased(arena.memory()), replaced(arena.memory()) {}
   std::optional<KeyRange> erased_around(Bytes key) const;
   bool has_rows_to_commit() const {
     return !dropped && (created || loaded.root != 0 || !rows.empty() || !erased.empty());
@@ -56,8 +53,8 @@ struct TableWrites {
   bool dropped = false;
 };
 
-// It copies the bytes that it is given, and they stay where they are until `clear`, or a rollback that undoes
-// them while they are not lent. A write that runs out of memory has no effect.
+// It copies the bytes that it is given. Those of a row stay where they are until the next write or rollback, and until `clear` if
+// they are lent or it has no file to spill beside. A write that fails has no effect.
 class WriteSet {
  public:
   using Tables = std::pmr::map<uint64_t, TableWrites>;
@@ -71,11 +68,24 @@ class WriteSet {
   using Loans = std::list<Loan>;
 
   struct Totals {
-    uint64_t bytes = 0;  // of the keys and values given, overwritten ones included
+    uint64_t bytes =
+        0;  // of the keys and values given, overwritten ones included, and after a spill some undone ones
     int64_t tables_added = 0;
   };
 
-  explicit WriteSet(SpareBuffers* spares = nullptr) : arena_(spares) {}
+  using ClaimWatch = std::function<bool(const WriteSet&)>;
+  // Of a transaction that another host has forwarded: its label there, and the row for its receipt (forward/receipts.h).
+  struct Sender {
+    Bytes label;
+    uint64_t table;
+    std::string key;
+    uint64_t request;
+    CommitNumber* number;  // each build puts its own here
+    ClaimWatch meets_new_claim{};
+  };
+
+  explicit WriteSet(SpareBuffers* spares = nullptr, const platform::File* spills_beside = nullptr)
+      : spills_beside_(spills_beside), arena_(spares), rows_(spares) {}
 
   void put(uint64_t table, Bytes key, Bytes value);
   void erase(uint64_t table, Bytes key);
@@ -96,9 +106,22 @@ class WriteSet {
     const auto found = tables_.find(table);
     return found == tables_.end() ? nullptr : &found->second;
   }
+  // The bytes of a put are lent until the next call of this.
+  const Write* find_and_lend(const TableWrites& table, Bytes key) {
+    const Write* const write = table.rows.find(key, last_found_);
+    if (write != nullptr && write->kind == Write::Kind::put) last_lent_ = write->value;
+    return write;
+  }
   const Tables& tables() const { return tables_; }
   const Names& names() const { return names_; }
   const Totals& totals() const { return totals_; }
+  const std::optional<Sender>& sender() const { return sender_; }
+  void set_sender(Sender sender) { sender_ = std::move(sender); }
+  // An applier holds claims for many, and must not sleep behind one. So its commits leave claims to this, which it gives after
+  // their sender. True says that a new one is in the way, and the body is then run again.
+  void watch_claims_by(ClaimWatch watch) { sender_.value().meets_new_claim = std::move(watch); }
+  bool has_claim_watch() const { return sender_ && sender_->meets_new_claim; }
+  Bytes label(const Options& options) const { return sender_ ? sender_->label : options.label; }
   Loans& loans() { return loans_; }
   uint64_t row_count() const;  // an erased range, a load, or a table created or dropped counts as one
   bool only_erases() const;
@@ -110,26 +133,92 @@ class WriteSet {
   std::optional<Gap>& last_gap() const { return last_gap_; }  // that any cursor found
 
  private:
-  struct Mark {
-    uint64_t id;
-    size_t undo_count;
+  // Both make lists, newest first.
+  struct Undo {
+    const Undo* earlier;
+    void (*run)(const Undo&);
+  };
+  struct UndoLog {
+    void undo_to(const Undo* last_kept);
+
+    Arena& arena;
+    const Undo* last = nullptr;
+  };
+  // What a savepoint restores, but for the rows.
+  struct State {
+    uint64_t id;  // 0 for one of its own
+    Depth depth;
+    const Undo* undo;
     Totals totals;
     Arena::Mark memory;
   };
+  // A savepoint since the last spill.
+  struct Mark {
+    const Mark* earlier;
+    State state;
+    const Undo* row_undo;
+    Arena::Mark rows;  // which has this mark below it
+  };
+  // Earlier savepoints in a row, between which only rows were written. Some callers take one for each row.
+  struct Marks {
+    State last;
+    Depth count;
+  };
+  // From the first spill on.
+  struct Spill {
+    Spill(const platform::Path& beside, uint64_t cache_bytes, Arena::Mark bottom)
+        : file(beside, cache_bytes), floor(bottom) {}
+
+    ScratchFile file;
+    Arena::Mark floor;         // of the rows' arena
+    std::vector<Marks> marks;  // oldest first
+    uint64_t freed_bytes = 0;  // of memory, by all spills
+  };
 
   TableWrites& writes_to(uint64_t table);
-  void set_row(TableWrites& table, Bytes key, const Write& write);
+  void set_row(TableWrites& table, Bytes key, Write write);
   void add_range(TableWrites::Ranges& ranges, KeyRange range);
-  void undo_to(size_t undo_count);
+  void erase_spilled(uint64_t table, const Range& range);
   template <class Value>
   void assign(SortedMap<Value>& map, Bytes key, const std::type_identity_t<Value>& value);
-  auto undo_log();  // for a SortedMap
+  auto on_change(UndoLog& log);  // for a SortedMap
   template <class Step>
-  void to_undo(Step step) {
-    if (!marks_.empty()) undo_.emplace_back(step);
+  void to_undo(UndoLog& log, Step step) {
+    struct WithStep : Undo {
+      Step step;
+    };
+    const auto run = [](const Undo& undo) { static_cast<const WithStep&>(undo).step(); };
+    if (depth_ != 0) log.last = log.arena.keep(WithStep{{log.last, run}, step});
   }
+  std::optional<Depth> depth_of(uint64_t id) const;
+  void rollback_to_depth(Depth depth) noexcept;
 
+  // Call it before a row is written, with the bytes that the write will use.
+  void make_room(Bytes key, Bytes value) {
+    constexpr int64_t row_overhead_bytes = 256;  // about the most that a map and an undo step take
+    until_look_ -= static_cast<int64_t>(key.size() + value.size()) + row_overhead_bytes;
+    if (until_look_ < 0 || is_told_to_spill()) [[unlikely]]
+      spill_if_due(key, value);
+  }
+  // Each spill takes a sync, so this asks twice, and not in a long transaction.
+  bool is_told_to_spill() const {
+    return sometimes("txn.spills_at_once") && totals_.bytes < bytes_per_look / 4 &&
+           sometimes("txn.spills_at_once");
+  }
+  void spill_if_due(Bytes key, Bytes value);
+  void spill(Bytes key, Bytes value, uint64_t cache_bytes);
+  std::vector<Marks> marks_in_memory() const;
+
+  static constexpr int64_t bytes_per_look = 64 << 10;
+
+  const platform::File* spills_beside_;
   Arena arena_;
+  Arena rows_;  // and their savepoints and undo steps. A spill empties it
+  std::unique_ptr<Spill> spill_;
+  int64_t until_look_ = bytes_per_look;
+  uint64_t held_bytes_max_ = 0;  // by the rows, before the next spill. 0 until they are many
+  WrittenRows::Found last_found_;
+  Bytes last_lent_;
   Tables tables_{arena_.memory()};
   Names names_{arena_.memory()};
   Totals totals_;
@@ -137,8 +226,11 @@ class WriteSet {
   uint64_t rolled_back_at_ = 0;
   mutable std::optional<Gap> last_gap_;
   Loans loans_;
-  std::vector<Mark> marks_;
-  std::vector<std::function<void()>> undo_;
+  std::optional<Sender> sender_;
+  const Mark* marks_ = nullptr;
+  Depth depth_ = 0;
+  UndoLog undo_{arena_};
+  UndoLog row_undo_{rows_};
 };
 
 }  // namespace wharf::txn

@@ -31,6 +31,12 @@ void* operator new(size_t bytes, std::align_val_t alignment) {
 void* operator new[](size_t bytes) {
   return operator new(bytes);
 }
+// The library's own calls the first, but ASan's does not, and its memory would then be freed here.
+void* operator new(size_t bytes, const std::nothrow_t& /*tag*/) noexcept try {
+  return operator new(bytes);
+} catch (const std::bad_alloc&) {
+  return nullptr;
+}
 // Inlined, these two would look to the compiler like a free of what came from new.
 [[gnu::noinline]] void operator delete(void* memory) noexcept {
   std::free(memory);

@@ -155,8 +155,11 @@ TEST_F(Batches, AWatcherMissesNoLaterMemberOfTheSameRecord) {
 }
 
 TEST_F(Batches, AWatcherIsNeverCertainOfItsOwnTicketsChange) {
-  const std::vector<Ticket> tickets =
-      many(3, [&](Transaction& transaction, size_t index) { increment(transaction, key_of(index)); });
+  std::vector<Ticket> tickets;
+  ASSERT_TRUE(eventually([&] {  // a batch whose thread has lost its core is cut short
+    tickets = many(3, [&](Transaction& transaction, size_t index) { increment(transaction, key_of(index)); });
+    return tickets.front().position == tickets.back().position;
+  }));
   const auto look = [&](size_t index) {
     return wait_for_change(db(), table_, Range::prefix(key_of(index)), tickets[index].token, {}).kind;
   };

@@ -128,12 +128,11 @@ TEST_F(Errors, AnInterruptedLargeTransactionLeavesNothing) {
 }
 
 // It needs 4 GB of memory and 2 GB of disk.
-TEST_F(Errors, TheLargestValueFitsAndTheTransactionLimitHolds) {
+TEST_F(Errors, TheLargestValueFitsTwiceInATransaction) {
   const std::string value = patterned(limits::value_bytes_max, 1);
   Transaction transaction = db().begin();
   transaction.put(table_, "a", value);
-  EXPECT_THAT([&] { transaction.put(table_, "b", value); },
-              FailsWith(Errc::limit_exceeded, "transaction_bytes_max"));
+  transaction.put(table_, "b", value);
   transaction.put(table_, "b", "small");
   transaction.commit();
   reopen();

@@ -118,11 +118,11 @@ size_t Api::hidden_trees() {
 
 // Only the steps that tests ask about count.
 void Api::on_step(std::string_view step) {
-  if (!step.starts_with("txn.") && !step.starts_with("exclusive.") && !step.starts_with("feed.") &&
-      !step.starts_with("restore.") && !step.starts_with("checksum_sets.") && step != "read.mid_copy" &&
-      step != "flush.before_sync" && step != "log.mapped" && step != "commit.rehearsed" &&
-      step != "commit.after_order" && step != "commit.part_kept" && step != "versions.short_cut" &&
-      step != "read.image_among_many")
+  if (!step.starts_with("txn.") && !step.starts_with("locks.") && !step.starts_with("exclusive.") &&
+      !step.starts_with("feed.") && !step.starts_with("restore.") && !step.starts_with("checksum_sets.") &&
+      step != "read.mid_copy" && step != "flush.before_sync" && step != "log.mapped" &&
+      step != "commit.rehearsed" && step != "commit.after_order" && step != "commit.part_kept" &&
+      step != "versions.short_cut" && step != "read.image_among_many" && step != "interactive.awaits_flush")
     return;
   std::unique_lock lock(steps_mutex);
   ++reached_[step];

@@ -26,7 +26,7 @@ class Consumers : public TinyApi {
   }
 
   // A rival takes a row during each of its runs, unless it gives way.
-  void expect_a_slow_one_to_win(bool from_front) {
+  size_t runs_of_a_slow_one(bool from_front, std::chrono::milliseconds body_time) {
     instrumented::always_choose("txn.claim_ends_late");
     const auto take = [&](Transaction& writer) {
       Cursor cursor = writer.scan(table_, {key_of(10), key_of(90)});
@@ -34,17 +34,32 @@ class Consumers : public TinyApi {
       writer.erase(table_, std::string(cursor.key()));
     };
     size_t runs = 0;
+    const auto began = std::chrono::steady_clock::now();
     db().update([&](Transaction& writer) {
       if (++runs > 10) return;
+      if (runs == 2) first_run_ = std::chrono::steady_clock::now() - began;
+      if (times_reached("txn.has_priority") != 0) ++runs_with_priority_;
       take(writer);
-      std::this_thread::sleep_for(5ms);
+      std::this_thread::sleep_for(body_time);
       if (!gives_way(take)) return;
       for (const uint64_t outside : {9, 90})
         EXPECT_FALSE(gives_way([&](Transaction& other) { other.put(table_, key_of(outside), ""); }));
     });
-    EXPECT_EQ(runs, 5);
+    EXPECT_EQ(runs_with_priority_, 3);
     EXPECT_EQ(rows().size(), 100 - runs);
+    return runs;
   }
+
+  void expect_a_slow_one_to_win(bool from_front) {
+    const size_t runs = runs_of_a_slow_one(from_front, 5ms);
+    const bool was_taken_for_dear = runs == 4 && first_run_ >= dear_body;  // on a busy machine
+    EXPECT_EQ(runs, was_taken_for_dear ? 4 : 5);
+  }
+
+  // A body that takes this long gets priority after one conflict, and any other after two.
+  static constexpr auto dear_body = 100ms;
+  std::chrono::nanoseconds first_run_{};
+  size_t runs_with_priority_ = 0;
 };
 
 TEST_F(Consumers, ASlowOneGetsTheFirstRow) {
@@ -53,6 +68,10 @@ TEST_F(Consumers, ASlowOneGetsTheFirstRow) {
 
 TEST_F(Consumers, ASlowOneGetsTheLastRow) {
   expect_a_slow_one_to_win(false);
+}
+
+TEST_F(Consumers, AVerySlowOneGetsItsRowOneRunSooner) {
+  EXPECT_EQ(runs_of_a_slow_one(true, dear_body), 4);
 }
 
 using DeferredCommits = Api;

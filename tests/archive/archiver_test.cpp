@@ -32,6 +32,26 @@ class Archivers : public Archive {
   }
 };
 
+TEST_F(Archivers, TheStatusAndTheListReachTheVeryPointThatASnapshotHas) {
+  const State first = write();
+  ASSERT_NE(first.point, first.bare_point) << "its commit has no nonce";
+  take_base();
+  for (const char* verb : {"list", "verify"})
+    expect_command({"archive", verb, place_}, 0, "(" + first.point + "), ");
+  expect_command({"archive", "status", path_}, 0, "(" + first.point + ")");
+  for (int starts = 0; starts < 2; ++starts) {
+    Relay relay(path_, place_);
+    await_archived();
+    await_status("(" + State(database()).point + ")", 0);
+    const State next = write();
+    await_status("(" + next.point + ")", 0);
+    expect_command({"archive", "status", path_, "--json"}, 0, next.point);
+    relay.stop();
+    for (const char* verb : {"list", "verify"})
+      expect_command({"archive", verb, place_}, 0, "(" + next.point + ")\n");
+  }
+}
+
 TEST_F(Archivers, TwoThatAreKilledAndPausedAtRandomLeaveNoGap) {
   write(10);
   take_base();
@@ -334,6 +354,21 @@ TEST_F(Archivers, RefuseAnotherDatabasesArchiveAndChangeNeither) {
   EXPECT_EQ(finished.status, 2);
   EXPECT_THAT(finished.output, HasSubstr("is the archive of another database"));
   EXPECT_TRUE(std::pair(files_in(""), file_text(other)) == before);
+}
+
+TEST_F(Archivers, KnowARestoredCopyAgainAfterItHasTakenAnIncrement) {
+  const std::string full = directory_.file("full"), next = directory_.file("next"),
+                    spare = directory_.file("spare");
+  write();
+  expect_command({"backup", path_, full}, 0);
+  const State later = write();
+  expect_command({"backup", path_, next, "--since", full}, 0);
+  for (const std::string& backup : {full, next}) {
+    expect_command({"restore", spare, backup}, 0);
+    expect_command({"archive", "base", spare, place_}, 0, "took a base");
+  }
+  expect_restores("latest", later);
+  expect_command({"archive", "base", path_, place_}, 2, "is the archive of another database");
 }
 
 TEST_F(Archivers, StopWritingToAPlaceThatWasGivenToAnotherDatabase) {

@@ -101,7 +101,7 @@ class SetClock : public Archive {
     const auto look = [&] {
       const Found found = find_goal(catalog, goal);
       if (catalog.path_to(found.commit).bases.empty()) fail_unreachable(catalog, goal, found);
-      point = cli::point_text(found.landmark.point);
+      point = cli::point_text(catalog.point_of(found.commit, found.landmark.point.epoch));
     };
     const std::optional<Error> error = caught(look, Errc::invalid_argument, Errc::not_found);
     return error ? concat("refused: ", error->what()) : point;
@@ -330,6 +330,12 @@ TEST_F(SetClock, ThatIsRightLeavesTwoNotesForEachBoot) {
 class FeedUnderSetClock : public SetClock {
  protected:
   FeedUnderSetClock() { enable_feed(database(), {}, {.keep_age = 1000 * 24h}); }
+
+  // Unlike an archive, a feed gives points with their nonces.
+  std::string commit() {
+    SetClock::commit();
+    return cli::point_text(database().snapshot().point());
+  }
 
   // The point, or else the error.
   std::string in_feed_at(RecordTime time) {

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "api/state.h"
 #include "formats/points.h"
 #include "formats/times.h"
 #include "wharf/operations.h"
@@ -32,6 +33,16 @@ std::string expect_command(const Words& words, int status, const std::string& sa
   return finished.output;
 }
 
+namespace {
+
+std::string bare_point_of(Database& database) {
+  const Handle::LanePtr lane = Database::State::engine_behind(database).handle().lane();
+  lane->pin(Start::durable);
+  return cli::point_text(lane->point());
+}
+
+}  // namespace
+
 State::State(Database& database) {
   for (Point before, after{0, 1}; before != after;) {  // a handle tidies up after large work by itself
     before = database.snapshot().point();
@@ -39,7 +50,9 @@ State::State(Database& database) {
     const Position ordered = database.stats().ordered;
     await("a flush", [&] { return database.snapshot().position() >= ordered; });
     Snapshot snapshot = database.snapshot();
-    point = cli::point_text(after = snapshot.point());
+    point = cli::point_text(snapshot.point());
+    bare_point = bare_point_of(database);
+    after = database.snapshot().point();
     position = snapshot.position();
     rows = digest_of_rows(snapshot);
   }
@@ -90,7 +103,9 @@ void Archive::await_archived() const {
 }
 
 Words Archive::restoring(const std::string& until) const {
-  return {"restore", restored_, "--replace", "--archive", place_, "--until", until};
+  Words words{"restore", restored_, "--replace", "--archive", place_, "--until", until};
+  words.insert(words.end(), restore_options_.begin(), restore_options_.end());
+  return words;
 }
 
 void Archive::expect_restores(const std::string& until, const State& state) const {

@@ -22,6 +22,7 @@ struct State {
 
   std::string time;  // at which nothing was being committed
   std::string point;
+  std::string bare_point;  // with no nonce
   Position position;
   uint64_t rows;  // their digest
 };
@@ -58,6 +59,7 @@ class Archive : public testing::Test {
   std::string path_ = directory_.file("port.db");
   std::string place_ = directory_.file("archive");
   std::string restored_ = directory_.file("restored.db");
+  Words restore_options_;
   Workload workload_{1};
   std::optional<Database> database_;
 };

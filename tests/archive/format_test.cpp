@@ -105,7 +105,7 @@ TEST_F(Archive, ALaterReleasesObjectIsRefusedAndNotTakenForDamage) {
   const std::unique_ptr<Store> store = open_store({place_});
   const std::string name = store->list(BaseName::folder).at(0).name;
   std::string object = store->get(name).value();
-  object.at(16) = 3;
+  object.at(16) = 4;
   seal(object, checksum(name));
   store->put(name, object);
   expect_command(restoring("latest"), 6, "later release");
@@ -166,6 +166,18 @@ TEST_F(Released, Version2StillRestoresEachMomentAndGoesOn) {
   go_on();
   expect_command({"archive", "verify", place_}, 0);
   expect_moments(2, 4);
+}
+
+TEST_F(Released, EncryptedObjectsAndBackupsStillRestore) {
+  use("archive-3");
+  restore_options_ = {"--decrypt-with", folder_ + "test.key"};
+  expect_command({"archive", "verify", place_, "--decrypt-with", folder_ + "test.key"}, 0);
+  expect_moments(3, 2);
+  const std::string rows = expect_command({"dump", restored_}, 0);
+  expect_command({"restore", path_, folder_ + "full.bak", folder_ + "increment.bak", "--decrypt-with",
+                  folder_ + "test.key"},
+                 0);
+  EXPECT_EQ(expect_command({"dump", path_}, 0), rows);
 }
 
 // Releases before 0.8 read every head before they prune, and stop at one of a later version.

@@ -1,6 +1,7 @@
 // Which commit a restore gives, and what it says when it cannot.
 #include <thread>
 
+#include "archive/catalog.h"
 #include "archive/objects.h"
 #include "fixture.h"
 #include "formats/points.h"
@@ -40,6 +41,12 @@ TEST_F(Archive, RestoresToATicketOrToThePositionThatACommitReturned) {
   take_base();
   expect_restores("position:" + std::to_string(position), first);
   expect_restores(std::to_string(ticket.token), second);
+  // As if it were of a commit that was undone when the machine was rolled back with its memory.
+  Point namesake = cli::try_parse_point(second.point).value();
+  namesake.epoch ^= 1;
+  fs::remove(restored_);
+  expect_command(restoring(cli::point_text(namesake)), 1, "rolled back");
+  EXPECT_FALSE(fs::exists(restored_));
 }
 
 TEST_F(Archive, StartsBesideBusyWritersAndTheRestoredDatabaseTakesWrites) {
@@ -93,7 +100,7 @@ TEST_F(ThreeObjects, AMissingOneIsAGapWhoseEdgesAreNamed) {
   take_base();
   fs::remove(logs_[1]);
   for (const State& lost : {states_[2], states_[4]}) {
-    const std::string ticket = std::to_string(token_of(cli::try_parse_point(lost.point).value()));
+    const std::string ticket = std::to_string(token_of(cli::try_parse_point(lost.bare_point).value(), 0));
     for (const std::string& until :
          {lost.time, lost.point, ticket, "position:" + std::to_string(lost.position)})
       EXPECT_THAT(expect_command(restoring(until), 1, states_[1].point), HasSubstr(states_[5].point));
@@ -108,7 +115,8 @@ TEST_F(ThreeObjects, ABaseThatLastedForNoMillisecondIsNamedByItsPointAlone) {
   const BaseName base = parse<BaseName>(fs::relative(files_in("base").at(0), place_).string()).value();
   if (base.times.high != base.times.low)
     move_to_reach(*open_store({.place = place_}), base, {.time = base.times.low}, 1);
-  const std::string point = cli::point_text(base.moment().point());
+  const std::string point =
+      cli::point_text(Catalog(*open_store({.place = place_})).point_of(base.commit, base.tag));
   expect_command(restoring(states_[0].time), 1, "to be had is " + point);
   expect_command(restoring(point), 0);
 }

@@ -27,7 +27,8 @@ std::string refusal(int status, const std::string& code, const std::string& more
 class S3Answers : public testing::Test {
  protected:
   S3Answers() {
-    for (const char* name : {"AWS_ACCESS_KEY_ID", "AWS_MAX_ATTEMPTS", "AWS_PROFILE"}) unsetenv(name);
+    for (const char* name : {"AWS_ACCESS_KEY_ID", "AWS_MAX_ATTEMPTS", "AWS_PROFILE", "WHARF_S3_ROLE"})
+      unsetenv(name);
     setenv("AWS_SHARED_CREDENTIALS_FILE", credentials_.c_str(), 1);
     setenv("no_proxy", "*", 1);
     renew("first");
@@ -66,7 +67,9 @@ class S3Answers : public testing::Test {
     std::string request;
     pollfd input{client.number(), POLLIN, 0};
     const auto is_whole = [&] {
-      return request.ends_with(request.starts_with("PUT") ? "\r\n\r\nobject" : "\r\n\r\n");
+      const size_t end = request.find("\r\n\r\n"), length = request.find("Content-Length: ");
+      return end != std::string::npos &&
+             request.size() == end + 4 + (length < end ? std::stoul(request.substr(length + 16)) : 0);
     };
     for (char next = 0; !is_whole() && poll(&input, 1, -1) == 1 && read(input.fd, &next, 1) == 1;)
       request += next;
@@ -79,6 +82,125 @@ class S3Answers : public testing::Test {
   Descriptor listener_ = cluster::listen_on(port_.address());
   std::unique_ptr<Store> store_;
 };
+
+// One mock on loopback stands for the bucket and for the source of its credentials.
+class S3Roles : public S3Answers {
+ protected:
+  S3Roles() {
+    for (const char* name :
+         {"AWS_EC2_METADATA_SERVICE_ENDPOINT", "AWS_ENDPOINT_URL_STS", "AWS_CONTAINER_CREDENTIALS_FULL_URI"})
+      setenv(name, url_.c_str(), 1);
+    setenv("AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE", token_.c_str(), 1);
+    setenv("AWS_WEB_IDENTITY_TOKEN_FILE", token_.c_str(), 1);
+    setenv("AWS_ROLE_ARN", "arn:aws:iam::1:role/port", 1);
+    setenv("AWS_MAX_ATTEMPTS", "3", 1);
+    std::ofstream(token_) << "proof+1\n";
+  }
+  ~S3Roles() override { unsetenv("WHARF_S3_ROLE"); }
+
+  void take(const char* role) {
+    setenv("WHARF_S3_ROLE", role, 1);
+    store_ = open_store({"s3://port", url_});
+  }
+
+  // The bucket takes only the newest credentials.
+  std::string get_with(const Respond& source) {
+    return get([&](const std::string& request) {
+      if (!request.starts_with("GET /port/")) return source(request);
+      EXPECT_THAT(request, HasSubstr("Credential=id/"));
+      const bool is_newest =
+          request.find(concat("x-amz-security-token: token", issued_, "\r")) != std::string::npos;
+      return is_newest ? answer(200, "object") : refusal(400, "ExpiredToken");
+    });
+  }
+
+  std::string issue_json() {
+    return answer(
+        200, concat(R"({"AccessKeyId": "id", "SecretAccessKey": "hush", "Token": "token)", ++issued_, "\"}"));
+  }
+
+  std::string url_ = "http://" + port_.address();
+  std::string token_ = directory_.file("token");
+  int issued_ = 0;
+};
+
+TEST_F(S3Roles, AnInstancesCredentialsAreKeptUntilTheyExpire) {
+  take("instance");
+  const auto source = [&](const std::string& request) {
+    if (request.starts_with("PUT /latest/api/token ")) return answer(200, "session");
+    EXPECT_THAT(request, HasSubstr("X-aws-ec2-metadata-token: session\r"));
+    if (request.starts_with("GET /latest/meta-data/iam/security-credentials/ ")) return answer(200, "port\n");
+    EXPECT_THAT(request, HasSubstr("security-credentials/port "));
+    return issue_json();
+  };
+  for (int gets = 0; gets < 3; ++gets) EXPECT_EQ(get_with(source), "object");
+  EXPECT_EQ(issued_++, 1);
+  EXPECT_EQ(get_with(source), "object");
+  EXPECT_EQ(issued_, 3);
+}
+
+TEST_F(S3Roles, AContainersTokenIsReadEachTimeAndItsSourceIsTriedAgain) {
+  take("container");
+  for (const std::string token : {"one", "two"}) {
+    std::ofstream(token_) << token;
+    bool has_failed = false;
+    const auto source = [&](const std::string& request) {
+      EXPECT_THAT(request, HasSubstr("Authorization: " + token + "\r"));
+      return std::exchange(has_failed, true) ? issue_json() : answer(503, "");
+    };
+    EXPECT_EQ(get_with(source), "object");
+    ++issued_;
+  }
+}
+
+TEST_F(S3Roles, AWebIdentityIsExchanged) {
+  take("web-identity");
+  const auto source = [&](const std::string& request) {
+    EXPECT_THAT(request, HasSubstr("RoleArn=arn%3Aaws%3Aiam%3A%3A1%3Arole%2Fport&"));
+    EXPECT_THAT(request, testing::EndsWith("&WebIdentityToken=proof%2B1"));
+    return answer(200,
+                  "<AssumeRoleWithWebIdentityResponse><AssumeRoleWithWebIdentityResult><Credentials>"
+                  "<AccessKeyId>id</AccessKeyId><SecretAccessKey>hush</SecretAccessKey><SessionToken>token0</"
+                  "SessionToken>"
+                  "</Credentials></AssumeRoleWithWebIdentityResult></AssumeRoleWithWebIdentityResponse>");
+  };
+  EXPECT_EQ(get_with(source), "object");
+}
+
+TEST_F(S3Roles, AFailureNamesItsCauseAndNoSecret) {
+  const auto expect_error = [&](const char* role, const std::string& given, const char* cause) {
+    take(role);
+    EXPECT_THAT(get_with([&](const std::string&) { return given; }),
+                testing::AllOf(HasSubstr(cause), Not(HasSubstr("hush")), Not(HasSubstr("proof"))));
+  };
+  expect_error("container", answer(200, R"({"SecretAccessKey": "hush")"), "has no AccessKeyId");
+  expect_error("container", answer(200, R"({"AccessKeyId": "id", "SecretAccessKey": "hush", "Token": 1})"),
+               "has no Token");
+  expect_error("instance", answer(302, "hush", "Location: " + url_ + "/elsewhere\r\n"), "it answers 302");
+  expect_error(
+      "web-identity",
+      answer(
+          403,
+          "<ErrorResponse><Error><Code>AccessDenied</Code><Message>proof</Message></Error></ErrorResponse>"),
+      "403 AccessDenied");
+}
+
+TEST_F(S3Roles, NoSourceIsAskedUnlessBothTheRoleAndItsAddressAreGiven) {
+  fs::remove(credentials_);
+  const auto open = [&] { return open_store({"s3://port", url_})->place(); };
+  const auto nobody = [](const std::string& request) {
+    ADD_FAILURE() << request;
+    return "";
+  };
+  EXPECT_THAT(ask(nobody, open), HasSubstr("needs credentials"));
+  for (const auto& [role, address] : {std::pair("instance", "AWS_EC2_METADATA_SERVICE_ENDPOINT"),
+                                      std::pair("container", "AWS_CONTAINER_CREDENTIALS_FULL_URI"),
+                                      std::pair("web-identity", "AWS_ENDPOINT_URL_STS")}) {
+    setenv("WHARF_S3_ROLE", role, 1);
+    unsetenv(address);
+    EXPECT_THAT(ask(nobody, open), HasSubstr(concat("needs ", address)));
+  }
+}
 
 TEST_F(S3Answers, ARequestThatIsRefusedOnlyForNowIsSentAgain) {
   for (const std::string& first : {refusal(403, "RequestTimeTooSkewed"), refusal(307, "TemporaryRedirect"),

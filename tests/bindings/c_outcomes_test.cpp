@@ -32,7 +32,7 @@ TEST_F(CApi, ATicketsPointFollowsItsSnapshots) {
   ASSERT_EQ(wharf_put(txn, table, bytes("k"), bytes("v")), WHARF_OK);
   ASSERT_EQ(wharf_commit_deferred(txn, &ticket), WHARF_OK);
   ASSERT_EQ(wharf_ticket_point(db, ticket, &after), WHARF_OK);
-  EXPECT_EQ(after.epoch, before.epoch);
+  EXPECT_EQ(after.epoch >> 24, before.epoch >> 24);  // the rest is the nonce
   EXPECT_EQ(after.number, before.number + 1);
   EXPECT_EQ(wharf_holds(db, after), WHARF_OK);
   EXPECT_EQ(get("k"), "v");

@@ -357,6 +357,19 @@ testOnDatabase('the feed gives each commit, and waits for the next', async ({ db
   await assert.rejects(feed.next(), { code: 'WHARF_INTERRUPTED' });
 });
 
+testOnDatabase("the feed's records are decoded", async ({ db, path }) => {
+  const ships = await db.records('ships', 'id integer primary key, name text');
+  await promisify(execFile)(String(process.env.WHARF_COMMAND), ['feed', 'enable', path, 'ships']);
+  const feed = db.feed(db.read((snapshot) => snapshot.point()));
+  const ship = await db.update((txn) => ships.insert(txn, { name: 'Aurora' }));
+  const commit = (await feed.next()).value;
+  const [{ key, value }] = commit.changes();
+  assert.deepEqual(ships.decode(commit.point, key, value), ship);
+  assert.deepEqual(ships.decode(commit.point, key), { id: ship.id });
+  await db.update((txn) => ships.drop(txn));
+  assert.equal(ships.decode(commit.point, key, value), undefined);
+});
+
 testOnDatabase(
   'a close finishes commits, ends snapshots and leaves one file',
   async ({ db, table, path, folder }) => {
@@ -460,6 +473,29 @@ testOnDatabase('begin shows no commit that may yet be lost', async ({ db, table,
   await ended;
   await db.put(table, 'later', 'v');
   assert.equal(found, undefined);
+});
+
+testOnDatabase('an exit does not wait for a commit of a worker that no quorum confirms', async ({ path }) => {
+  const inWorker = programFor(
+    path,
+    `require('node:child_process').execFileSync(process.env.SET_ROLE, [${JSON.stringify(path)}, 'unheard']);
+     db.put(table, 'k', 'unconfirmed');
+     await db.update(() => setTimeout(() => require('node:worker_threads').parentPort.postMessage(0), 500));`,
+  ).replace('120000', '600000');
+  await runProcess(
+    path,
+    `const { Worker } = require('node:worker_threads');
+     new Worker(${JSON.stringify(inWorker)}, { eval: true }).on('message', () => process.exit());`,
+  );
+});
+
+testOnDatabase('role says what the host is in its cluster', async ({ db, path }) => {
+  assert.equal((await db.role()).role, 'lone');
+  for (const wanted of ['primary', 'standby']) {
+    await promisify(execFile)(`${process.env.SET_ROLE}`, [path, wanted]);
+    const { role, byQuorum } = await db.role();
+    assert.deepEqual([role, byQuorum], [wanted, false]);
+  }
 });
 
 testOnDatabase('a wait for another process holds up neither files nor the exit', async ({ path }) => {

@@ -1,8 +1,9 @@
 import json
 import os
 import socket
+import threading
 import unittest
-from subprocess import check_output
+from subprocess import PIPE, Popen, check_output, run
 
 import wharf
 from python_fixture import DatabaseTest
@@ -27,6 +28,31 @@ class Diagnostics(DatabaseTest):
         self.assertEqual(json.loads(stat("--json"))["diagnosis"]["conflicts"][0]["key"], r"\ff\00")
         self.assertIn('wharf_recent_conflicts{table="t"}', stat("--prometheus"))
         self.assertNotIn(r"\ff", stat("--prometheus"))
+
+    def test_the_doctor_names_the_processors_when_the_writer_has_no_idle_core(self) -> None:
+        cores = os.sched_getaffinity(0)
+        self.addCleanup(os.sched_setaffinity, 0, cores)
+        os.sched_setaffinity(0, {min(cores)})
+        doctor = [os.environ["WHARF_COMMAND"], "doctor", self.path]
+        done = threading.Event()
+
+        def commit() -> None:
+            while not done.is_set():
+                self.put(b"key")
+
+        self.put(b"key")
+        with Popen(["timeout", "120", "bash", "-c", "while :; do :; done"]) as rival:
+            writer = threading.Thread(target=commit)
+            writer.start()
+            try:
+                said = "No flush ended"
+                while "No flush ended" in said and writer.is_alive():
+                    said = run(list(map(str, doctor)), stdout=PIPE, text=True).stdout
+            finally:
+                done.set()
+                writer.join()
+                rival.terminate()
+        self.assertRegex(said, r"WARNING  speed: The limit is the (processors: .* may use 1,|CPU quota)")
 
     def test_table_sizes_count_rows(self) -> None:
         self.put(b"a", b"b")

@@ -1,5 +1,9 @@
 import datetime
+import itertools
+import json
+import os
 import pickle
+import subprocess
 import threading
 import unittest
 
@@ -48,6 +52,67 @@ class Feed(DatabaseTest):
             self.assertEqual([change.key for change in next(iter(feed))], [b"k"])
             writer.join()
         self.assertRaisesRegex(wharf.InvalidArgumentError, "closed", feed.next)
+
+    def changes_of_ships(self, start):
+        return [(commit.point, change) for commit in self.db.feed(start) for change in commit
+                if change.table == "records/ships" and change.kind in ("put", "erase")]
+
+    def test_records_are_not_decoded_by_a_later_table_of_their_name(self):
+        for is_left_out in False, True:
+            ships = wharf.Records(self.db, "ships", "id integer primary key, name text")
+            start = self.db.enable_feed("ships")
+            self.db.update(lambda txn: ships.insert(txn, id=1, name="Aurora"))
+            if is_left_out:
+                self.db.disable_feed("ships")
+            self.db.update(ships.drop)
+            ((old_at, old),) = self.changes_of_ships(start)
+            self.assertIsNone(ships.decode(old_at, old.key, old.value))
+
+            ships = wharf.Records(self.db, "ships", "berth integer primary key, port text")
+            self.db.enable_feed("ships")
+            for berth in 2, 3:
+                self.db.update(lambda txn: ships.insert(txn, berth=berth, port="Kiel"))
+            changes = self.changes_of_ships(start)
+            expected = [None, {"berth": 2, "port": "Kiel"}, {"berth": 3, "port": "Kiel"}]
+            for order in itertools.permutations(range(3)):
+                reader = wharf.Records(self.db, "ships")
+                for place in order * 2:
+                    point, change = changes[place]
+                    self.assertEqual(reader.decode(point, change.key, change.value), expected[place])
+            self.db.update(ships.drop)
+
+    def test_records_are_decoded_though_their_columns_have_changed_since(self):
+        definition = "port text, id integer, name text unique, old blob, primary key(port, id)"
+        ships = wharf.Records(self.db, "ships", definition)
+        start = self.db.enable_feed("ships", detail="old_values")
+        self.db.update(lambda txn: ships.insert(txn, port="Kiel", id=1, name='"A"', old=b"x"))
+        ships = wharf.Records(self.db, "ships", "tons real default 1.5, drop column old")
+        self.db.update(lambda txn: ships.erase(txn, "Kiel", 1))
+        key = {"port": "Kiel", "id": 1}
+        record = {**key, "name": '"A"', "tons": 1.5}
+
+        (put_at, put), (erase_at, erase) = self.changes_of_ships(start)
+        self.assertEqual(ships.decode(put_at, put.key, put.value), record)
+        self.assertEqual(ships.decode(erase_at, erase.key, erase.value), key)
+        self.assertEqual(ships.decode(erase_at, erase.key, erase.old_value), record)
+        self.assertRaisesRegex(wharf.InvalidArgumentError, "no row", ships.decode, put_at, b"k", b"v")
+
+        def printed():
+            words = [os.environ["WHARF_COMMAND"], "feed", "read", str(self.path), "--records"]
+            lines = map(json.loads, subprocess.check_output(words).splitlines())
+            return [(line["key"], line.get("value"), line["old_value"]) for line in lines if "key" in line]
+
+        self.assertEqual(printed(), [(key, record, None), (key, None, record)])
+        self.db.update(ships.drop)
+        self.assertEqual(printed()[0][0], put.key.decode())
+
+    def test_bytes_that_are_no_text_keep_their_columns_name(self):
+        self.db.enable_feed("t")
+        table = wharf.Records(self.db, "t", "id integer primary key, x_hex text, x blob")
+        self.db.update(lambda txn: table.put(txn, id=1, x=b"\xff", x_hex="q"))
+        words = [os.environ["WHARF_COMMAND"], "feed", "read", str(self.path), "--records"]
+        last = json.loads(subprocess.check_output(words).splitlines()[-1])
+        self.assertEqual(last["value"], {"id": 1, "x_hex": "q", "x": {"hex": "ff"}})
 
     def test_slips_are_refused(self):
         self.db.enable_feed()

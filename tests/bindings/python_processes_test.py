@@ -6,6 +6,7 @@ import os
 import signal
 import subprocess
 import sys
+import tempfile
 import threading
 import unittest
 
@@ -39,6 +40,24 @@ class Sharing(DatabaseTest):
 
     def test_a_handle_works_after_spawn(self):
         self.check_no_increment_is_lost(multiprocessing.get_context("spawn").Process)
+
+    def test_a_child_reads_each_of_two_deleted_databases_of_one_name(self):
+        opened = {}
+        with tempfile.TemporaryDirectory() as folder:
+            for name in "train", "test":
+                os.mkdir(f"{folder}/{name}")
+                db = opened[name] = wharf.open(f"{folder}/{name}/db")
+                db.update(lambda txn: txn.put(txn.create_table("t"), b"k", name.encode()))
+
+        def in_child():
+            for name, db in opened.items():
+                with db.snapshot() as snapshot:
+                    self.assertEqual(snapshot.get(snapshot.find_table("t"), b"k"), name.encode())
+
+        child = multiprocessing.get_context("fork").Process(target=in_child)
+        child.start()
+        child.join()
+        self.assertEqual(child.exitcode, 0)
 
     def test_a_childs_other_threads_run_while_its_first_snapshot_opens_the_files(self):
         def in_child():

@@ -181,8 +181,8 @@ class Closing(DatabaseTest):
         self.db.bulk_load(self.table, ((b"%04d" % i, bytes(1000)) for i in range(1000)))
         db = wharf.open(self.path, timeout=None)
         empty = db.table("empty")
-        with self.db.begin_exclusive() as holder, ThreadPoolExecutor(8) as pool:
-            position = holder.position()
+        with self.db.begin_exclusive(), ThreadPoolExecutor(8) as pool:
+            position = db.snapshot().position()
             waits: list[Future] = [
                 pool.submit(db.wait_for_change, self.table, position),
                 pool.submit(db.wait_for_commit, position),

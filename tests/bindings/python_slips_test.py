@@ -6,6 +6,8 @@ import functools
 import gc
 import io
 import os
+import subprocess
+import sys
 import unittest
 
 import wharf
@@ -226,6 +228,14 @@ class Objects(DatabaseTest):
     def test_no_class_can_be_subclassed(self):
         for base in wharf.Database, wharf.Snapshot, wharf.Transaction, wharf.Cursor:
             self.assertRaises(TypeError, type, "Derived", (base,), {})
+
+
+class Import(unittest.TestCase):
+    def test_an_interpreter_that_keeps_its_gil_off_is_refused(self):
+        # What a free-threaded Python answers under PYTHON_GIL=0.
+        program = "import sys; sys._is_gil_enabled = lambda: False; import wharf"
+        ended = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True)
+        self.assertIn("ImportError: wharf needs the GIL", ended.stderr)
 
 
 if __name__ == "__main__":

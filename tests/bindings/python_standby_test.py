@@ -45,6 +45,30 @@ class StandbyTest(DatabaseTest):
         if role == "cut-off":
             set_role(self.path, "answered")
 
+    def test_a_release_that_changes_columns_starts_on_a_standby(self) -> None:
+        first = "id integer primary key, name text, port text"
+        second = ("id integer primary key, title text, tons integer default 1, "
+                  "rename column name to title, drop column port")
+        ships = wharf.Records(self.db, "ships", first)
+        self.db.update(lambda txn: ships.insert(txn, id=1, name="Aurora", port="Kiel"))
+        self.db.close()
+        set_role(self.path, "standby")
+        self.db = wharf.open(self.path, local_reads=True)
+        self.addCleanup(self.db.close)
+        older, newer = (wharf.Records(self.db, "ships", each) for each in (first, second))
+        for name, definition in ("ships", second + ", unique(tons)"), ("boxes", first):
+            with self.assertRaisesRegex(wharf.NotPrimaryError, "on the primary first"):
+                wharf.Records(self.db, name, definition)
+        with self.db.snapshot() as snapshot:
+            self.assertEqual(older.get(snapshot, 1), {"id": 1, "name": "Aurora", "port": "Kiel"})
+            self.assertEqual(newer.get(snapshot, 1), {"id": 1, "title": "Aurora", "tons": 1})
+
+        set_role(self.path, "primary")
+        wharf.Records(self.db, "ships", "crew integer default 7")  # which takes the place that tons had
+        self.db.update(lambda txn: newer.update(txn, 1, tons=900))
+        with self.db.snapshot() as snapshot:
+            self.assertEqual(older.get(snapshot, 1), {"id": 1, "name": "Aurora", "crew": 7, "tons": 900})
+
     def test_a_standby_reads_and_refuses_writes_until_it_is_promoted(self) -> None:
         self.assertEqual(self.db.role()["role"], "lone")
         _, ticket = self.db.update_deferred(lambda txn: txn.put(self.table, b"k", b"v"))

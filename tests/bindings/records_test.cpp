@@ -438,10 +438,7 @@ TEST_F(RecordTables, AnIndexThatASalvageDoubtsIsBuiltAgain) {
 
 TEST_F(RecordTables, APutKeepsTheColumnsThatItsProgramDoesNotKnow) {
   const std::string first = "id integer primary key, name text, port text";
-  const Records running = define(first), undefined = [&] {
-    Snapshot snapshot = db.snapshot();
-    return Records::open(snapshot, "t");
-  }();
+  const Records running = define(first);
   const auto put = [&](const Records& records, const Fields& fields) {
     Values stored;
     db.update([&](Transaction& transaction) { stored = records.put(transaction, fields).values; });
@@ -449,17 +446,124 @@ TEST_F(RecordTables, APutKeepsTheColumnsThatItsProgramDoesNotKnow) {
   };
   for (const char* added : {", tons integer default 1", ", tons integer default 1, unique(tons)"}) {
     const Records newer = define(first + added), restarted = define(first);
-    for (const Records& older : {running, undefined, restarted}) {
+    for (const Records& older : {running, restarted}) {
       put(newer, {{"id", 1}, {"name", "Aurora"}, {"port", "Kiel"}, {"tons", 900}});
       const Values expected{1, "Borealis", Null(), 900};
       EXPECT_EQ(put(older, {{"id", 1}, {"name", "Borealis"}}), expected);
       EXPECT_EQ(find(newer), std::vector<Values>(1, expected));
     }
   }
-  const Records newer = define("index(port)");
+  const Records newer = define(first + ", tons integer default 1");
   EXPECT_EQ(find(newer, {{{"tons", 900}}}).size(), 1);
   EXPECT_EQ(put(running, {{"id", 1}, {"tons", 5}}).back(), Value(5));
   EXPECT_EQ(put(newer, {{"id", 1}}).back(), Value(1));
+}
+
+TEST_F(RecordTables, APutWithNoWholeDefinitionResetsNoColumnThatItLeavesOut) {
+  const auto open = [&] {
+    Snapshot snapshot = db.snapshot();
+    return Records::open(snapshot, "t");
+  };
+  const auto put = [&](const Records& records, const Fields& fields) {
+    db.update([&](Transaction& transaction) { records.put(transaction, fields); });
+  };
+  define("id integer primary key, name text");
+  const Records running = open(), newer = define("id integer primary key, name text, tons integer default 1");
+  put(newer, {{"id", 1}, {"name", "Aurora"}, {"tons", 900}});
+  for (const Records& restarted : {open(), define("name text")}) {
+    EXPECT_THAT(
+        [&] {
+          put(restarted, {{"id", 1}, {"name", "Borealis"}});
+        },
+        FailsWith(Errc::invalid_argument, "would reset \"tons\""));
+    put(restarted, {{"id", 2}, {"name", "Corona"}});  // new, and then with nothing to lose
+  }
+  put(running, {{"id", 1}, {"name", "Delta"}});  // it began before the column was there
+  EXPECT_EQ(find(newer), (std::vector<Values>{{1, "Delta", 900}, {2, "Corona", 1}}));
+  put(define("name text"), {{"id", 1}, {"tons", 5}});
+  EXPECT_EQ(find(newer).front(), (Values{1, Null(), 5}));
+}
+
+TEST_F(RecordTables, ADroppedColumnIsGoneForEveryProgram) {
+  const std::string first =
+      "port text not null, id integer primary key, tons integer, ends integer, index(tons), expire(ends)";
+  const std::string second = first.substr(first.find("id")) + ", drop column port";
+  const Records older = define(first);
+  insert(older, {{"port", "Kiel"}, {"id", 1}, {"tons", 9}});
+  define(second);
+  const Records newer = define(second + ", name text default 'none'");
+  insert(newer, {{"id", 2}, {"tons", 5}});
+  for (const Records& records : {older, newer})
+    EXPECT_EQ(find(records, {.order_by = "tons"}),
+              (std::vector<Values>{{2, 5, Null(), "none"}, {1, 9, Null(), "none"}}));
+  Snapshot snapshot = db.snapshot();
+  const Schema schema = *newer.schema(snapshot);
+  EXPECT_EQ(schema.columns.size(), 4);
+  EXPECT_EQ(schema.order_of(schema.indexes.at(0)), (std::vector<size_t>{1, 0}));
+  EXPECT_EQ(schema.expiry, 2);
+  db.update([&](Transaction& transaction) { newer.update(transaction, {1}, {{"tons", 8}}); });
+  for (const auto& [key, value] : stored()) EXPECT_THAT(value, testing::Not(testing::HasSubstr("Kiel")));
+
+  EXPECT_THAT(([&] {
+                insert(older, {{"port", "Kiel"}});
+              }),
+              FailsWith(Errc::invalid_argument, "no column \"port\""));
+  const auto before = stored();
+  for (const auto& [definition, cause] :
+       std::map<std::string, std::string>{{first, "was dropped"},
+                                          {"index(port)", "was dropped"},
+                                          {"drop column id", "primary key"},
+                                          {"drop column ends", "expiry"},
+                                          {"drop column tons", "drop that first"},
+                                          {"crew text, drop column crew", "both has and drops"},
+                                          {"rename column name to port", "another column's name"},
+                                          {"rename column name to TONS", "another column's name"},
+                                          {"title text, rename column nmae to title", "no column \"nmae\""},
+                                          {"rename column name title", "needs \"to\""}})
+    EXPECT_THAT(([&, &text = definition] { define(text); }), FailsWith(Errc::invalid_argument, cause))
+        << definition;
+  EXPECT_EQ(stored(), before);
+}
+
+TEST_F(RecordTables, EachProgramKnowsARenamedColumnByItsOwnName) {
+  const auto with = [](const std::string& name) {
+    return "id integer primary key, " + name + " text unique, n integer, index(n)";
+  };
+  const std::string second = with("b") + ", rename column a to b",
+                    third = with("c") + ", rename column a to b, rename column b to c";
+  for (const bool is_new : {false, true}) {
+    const Records running = define(is_new ? third : with("a"));
+    define(second);
+    const Records newest = define(third);
+    const auto before = stored();
+    const std::map<std::string, Records> programs{
+        {"a", is_new ? define(with("a")) : running}, {"b", define(second)}, {"c", define(third)}};
+    define(with("a"));
+    EXPECT_EQ(stored(), before);
+    for (const auto& [name, records] : programs) insert(records, {{name, name}});
+    db.update([&](Transaction& transaction) { programs.at("a").drop_index(transaction, "index(n)"); });
+    Snapshot snapshot = db.snapshot();
+    for (const auto& [name, records] : programs)
+      EXPECT_EQ(records.find(snapshot, {.order_by = name}).next().value().text(name), "a");
+    EXPECT_EQ(Records::open(snapshot, "t").schema(snapshot)->columns.at(1).name, "c");
+    EXPECT_EQ(find(newest).size(), 3);
+    db.update([&](Transaction& transaction) { newest.drop(transaction); });
+  }
+}
+
+// The bytes that release 0.9.0 stores, which every later one must read.
+TEST_F(RecordTables, ASchemaWithFormerNamesStillOpens) {
+  db.update([&](Transaction& transaction) {
+    transaction.put(transaction.create_table("records/"), "t",
+                    "\x19\x02\x18\x19\x03"                                   // version 2, with three columns
+                    "\x03\x19\x02id\x19\x01\x19\x01\x00"                     // id integer not null
+                    "\x03\x18\x18\x18\x00"                                   // dropped
+                    "\x03\x19\x01n\x19\x01\x18\x00"                          // n integer
+                    "\x19\x01\x18\x18"                                       // the key, and no expiry
+                    "\x19\x02\x03\x19\x01m\x19\x02\x03\x19\x01x\x19\x01"s);  // m is n, and x was dropped
+    transaction.put(transaction.create_table("records/t"), "\x19\x01", "\x19\x08\x19\x09");
+  });
+  EXPECT_EQ(find(define("id integer primary key, m integer, drop column x")), (std::vector<Values>{{1, 9}}));
 }
 
 TEST_F(RecordTables, APutKeepsNothingOfAnExpiredRecord) {

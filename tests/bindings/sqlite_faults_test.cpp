@@ -88,6 +88,16 @@ TEST_F(Faults, AHostThatIsCutOffKeepsToTheBusyTimeout) {
   EXPECT_LT(std::chrono::steady_clock::now() - began, std::chrono::seconds(20));
 }
 
+TEST_F(Faults, APragmaGivesTheHostsRole) {
+  SqlConnection sql = connect();
+  EXPECT_EQ(sql.text("pragma wharf_role"), "lone");
+  for (const char* role : {"primary", "standby"}) {
+    Child relay([&] { execl(WHARF_SET_ROLE, WHARF_SET_ROLE, dir_.file().c_str(), role, nullptr); });
+    ASSERT_TRUE(relay.succeeds());
+    EXPECT_EQ(sql.text("pragma wharf_role"), role);
+  }
+}
+
 TEST_F(Faults, AHostThatHoldsWritesAnswersAPlainBegin) {
   SqlConnection sql = connect(100);
   Child relay([&] { execl(WHARF_SET_ROLE, WHARF_SET_ROLE, dir_.file().c_str(), "held", nullptr); });

@@ -8,7 +8,7 @@
 namespace wharf::test {
 namespace {
 
-std::string random_statement(Random& random) {
+std::string random_statement(Random& random, const std::vector<std::string>& modes) {
   const auto below = [&](uint64_t end) { return std::to_string(random.below(end)); };
   const std::string some = " where id % " + std::to_string(random.between(2, 9)) + " = 1";
   const std::string filler =
@@ -23,7 +23,7 @@ std::string random_statement(Random& random) {
        "drop index i", "pragma incremental_vacuum",
        "pragma page_size = " + std::to_string(512 << random.below(8)) + "; pragma auto_vacuum = " + below(3) +
            "; vacuum",
-       "pragma journal_mode = " + random.pick<std::string>({"delete", "truncate", "persist", "memory"})});
+       "pragma journal_mode = " + modes[random.below(modes.size())]});
 }
 
 // The small cache makes SQLite write pages before it knows whether they will be committed.
@@ -31,15 +31,21 @@ TEST_F(Sql, RandomStatementsGiveWhatSqlitesOwnFilesGive) {
   const std::string start = "pragma cache_size = 5; create table t(id integer primary key, n int, filler)";
   const char* const contents =
       "select id || ':' || n || ':' || length(filler) || substr(filler, -1) from t order by id";
-  for (const uint64_t seed : {1, 2, 3}) {
+  for (const uint64_t seed : {1, 2, 3, 4, 5, 6}) {
+    const bool is_in_wal_mode = seed > 3;
+    const auto modes = is_in_wal_mode ? std::vector<std::string>{"wal"}
+                                      : std::vector<std::string>{"delete", "truncate", "persist", "memory"};
     SqlConnection plain(dir_.file("plain" + std::to_string(seed)), "unix");
     SqlConnection ours(dir_.file(std::to_string(seed)));
     SqlConnection other(dir_.file(std::to_string(seed)));
     plain.run("pragma synchronous = off;" + start);
     ours.run(start);
+    if (is_in_wal_mode) {
+      for (const SqlConnection* sql : {&plain, &ours, &other}) sql->run("pragma journal_mode = wal");
+    }
     Random random(seed);
     for (int step = 0; step < 200; ++step) {
-      const std::string statement = random_statement(random);
+      const std::string statement = random_statement(random, modes);
       ASSERT_EQ(code_of(ours, statement), code_of(plain, statement)) << statement;
       SqlConnection& reader = sqlite3_get_autocommit(ours.get()) != 0 ? other : ours;
       ASSERT_EQ(ours.text(contents), plain.text(contents)) << statement;

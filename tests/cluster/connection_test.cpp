@@ -29,7 +29,7 @@ class Link : public testing::Test {
   Link() { std::signal(SIGPIPE, SIG_IGN); }
 
   void connect(const Key& dialers_key = Key{1}) {
-    dialer_.emplace(dialers_tls_.emplace(dialers_key), std::move(near_.used), dialers_greeting_);
+    dialer_.emplace(dialers_tls_.emplace(Keys{dialers_key}), std::move(near_.used), dialers_greeting_);
     acceptor_.emplace(tls_, std::move(far_.used), acceptors_greeting_);
     for (int turn = 0; turn < 10; ++turn) {
       greet(*dialer_, dialer_found_);
@@ -59,7 +59,7 @@ class Link : public testing::Test {
   Wire far_ = make_wire();
   Greeting dialers_greeting_{.database = "yard", .page_format = "3/4096", .from = "a", .to = "b"};
   Greeting acceptors_greeting_{.database = "yard", .page_format = "3/4096", .from = "b"};
-  TlsContext tls_{Key{1}};
+  TlsContext tls_{Keys{Key{1}}};
   std::optional<TlsContext> dialers_tls_;
   std::optional<Connection> dialer_;
   std::optional<Connection> acceptor_;
@@ -173,19 +173,34 @@ TEST_F(Link, ACertificateDoesNotStandInForTheKey) {
   }
 }
 
+TEST_F(Link, LastsWhileItsEndsHaveAKeyInCommon) {
+  tls_.keys = {Key{2}, Key{1}};
+  connect();
+  ASSERT_EQ(acceptor_found_, "a");
+  const TlsStream& dialer = dialer_->stream();
+  const TlsStream& acceptor = acceptor_->stream();
+  EXPECT_TRUE(acceptor.shares_a_key({}));
+  tls_.keys = {Key{2}};
+  EXPECT_FALSE(acceptor.shares_a_key(dialer.prove_keys()));
+  EXPECT_FALSE(acceptor.shares_a_key(acceptor.prove_keys())) << "its own proof was sent back to it";
+  dialers_tls_->keys = {Key{3}, Key{2}};
+  EXPECT_TRUE(acceptor.shares_a_key(dialer.prove_keys()));
+  EXPECT_TRUE(dialer.shares_a_key(acceptor.prove_keys()));
+}
+
 TEST(KeyFile, IsRandomPrivateAndNeverOverwritten) {
   const wharf::test::TempDir directory;
   const std::string path = directory.file("key");
   create_key_file(path);
   create_key_file(directory.file("other"));
-  const Key key = read_key_file(path);
+  const Keys key = read_key_file(path);
   EXPECT_NE(key, read_key_file(directory.file("other")));
   EXPECT_EQ(std::filesystem::status(path).permissions(), std::filesystem::perms(0600));
   EXPECT_THAT(refusal_of([&] { create_key_file(path); }), HasSubstr("File exists"));
   EXPECT_EQ(read_key_file(path), key);
 
-  for (const std::string& text :
-       {std::string(), std::string(62, 'a'), std::string(66, 'a'), std::string(64, 'z')}) {
+  for (const std::string& text : {std::string(), std::string(62, 'a'), std::string(66, 'a'),
+                                  std::string(64, 'z'), std::string(64, 'a') + "\nb"}) {
     std::ofstream(path) << text;
     EXPECT_THAT(refusal_of([&] { read_key_file(path); }), HasSubstr("is not a key file"));
   }

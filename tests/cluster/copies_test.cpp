@@ -80,8 +80,12 @@ class Copies : public testing::Test {
           [&] { return (part = primary_->read_copy("b", standby_->copy_wish(), 4000)).has_value(); });
     return part.value();
   }
+  void write(const CopyPart& part) {
+    standby_->write_copy(part);
+    standby_->await_installation();
+  }
   void copy_parts(int count) {
-    for (; count > 0; --count) standby_->write_copy(next_part());
+    for (; count > 0; --count) write(next_part());
   }
   void copy_the_rest() {
     while (standby_->last() != primary_->last()) copy_parts(1);
@@ -215,13 +219,30 @@ TEST_F(Copies, AreInstalledWithNoPrimaryIfTheFirstAttemptFailed) {
   const CopyPart first = next_part();
   // The received pages fit below this limit, and the log's second copy does not.
   std::optional<wharf::test::FailingWrites> failing(std::in_place, Geometry::tiny().segment_bytes);
-  const std::string refusal = refusal_of([&] { standby_->write_copy(first), copy_the_rest(); });
+  const std::string refusal = refusal_of([&] { write(first), copy_the_rest(); });
   failing.reset();
   EXPECT_THAT(refusal, HasSubstr("its flush failed"));
   EXPECT_EQ(standby_->last(), Point());
 
   standby_->tend({.role = Role::electing});
+  standby_->await_installation();
   ASSERT_EQ(standby_->last(), primary_->last());
+  expect_same_rows();
+}
+
+TEST_F(Copies, AreInstalledWhileTheEngineShowsItsOldLog) {
+  copy_the_rest();
+  const Point old = standby_->last();
+  fill("rows", "second");
+  primary_.start();
+  while (!standby_->is_installing()) standby_->write_copy(next_part());
+  await("the installation", [&] {
+    EXPECT_EQ(standby_->last(), old);
+    EXPECT_EQ(standby_->confirmed(), old);
+    EXPECT_EQ(standby_->durable(), old.number);
+    return standby_->end_installation();
+  });
+  EXPECT_EQ(standby_->last(), primary_->last());
   expect_same_rows();
 }
 

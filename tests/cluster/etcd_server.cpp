@@ -82,7 +82,8 @@ void EtcdServer::start() {
     try {
       Etcd(options_, "nothing").read();
     } catch (const Refused& refused) {
-      return std::string_view(refused.what()).ends_with("has not been founded there");
+      const std::string_view cause = refused.what();
+      return cause.ends_with("has not been founded there") || cause.ends_with("give --etcd-login");
     }
     return false;
   });

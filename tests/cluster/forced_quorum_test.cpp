@@ -3,9 +3,9 @@
 
 #include "base/fail.h"
 #include "etcd_server.h"
-#include "fleet.h"
 #include "host/glance.h"
 #include "net/tls.h"
+#include "three_hosts.h"
 #include "wharf/operations.h"
 
 namespace wharf::cluster::test {
@@ -40,14 +40,13 @@ TEST(ForcedQuorum, ItsOpenHandlesCommitAndReadAgainOnceANewHostHasJoined) {
 namespace fs = std::filesystem;
 
 // The timeouts are so long that load causes no election.
-class LostEtcd : public testing::Test {
+class LostEtcd : public ThreeHosts {
  protected:
   LostEtcd() {
     create_small(a_.path()).table("first");
-    a_.expect_command({"init", "--key-out", key_, "--etcd", etcd_.options().endpoints.front()}, 0, "");
+    a_.expect_command({"init", "--key-out", key_, "--etcd", url()}, 0, "");
     for (Site* host : {&a_, &b_, &c_}) {
-      host->relay_options = {"--join", a_.address() + "," + b_.address() + "," + c_.address(),
-                             "--failover-after", "3600"};
+      host->relay_options = {"--join", all_addresses(), "--failover-after", "3600"};
       host->start();
     }
     for (Site* host : {&a_, &b_, &c_}) host->await_status(0, "voters    a, b, c");
@@ -69,12 +68,6 @@ class LostEtcd : public testing::Test {
     c_.await_status(1, "etcd has not listed this host");
   }
 
-  EtcdServer etcd_;
-  wharf::test::TempDir directory_;
-  std::string key_ = directory_.file("key");
-  Site a_{"a", key_};
-  Site b_{"b", key_};
-  Site c_{"c", key_};
   std::string old_id_;
 };
 

@@ -1,14 +1,14 @@
 // Lagging standbys are given a quorum, with the relays started in every order.
 #include <thread>
 
-#include "fleet.h"
 #include "host/glance.h"
 #include "refusals.h"
+#include "three_hosts.h"
 
 namespace wharf::cluster::test {
 namespace {
 
-class Founding : public testing::Test {
+class Founding : public ThreeHosts {
  protected:
   Founding() {
     create_small(a_.path()).table("first");
@@ -18,11 +18,11 @@ class Founding : public testing::Test {
   }
 
   void start(Site& host, Words options = {}) {
-    options.insert(options.end(), {"--join", a_.address() + "," + b_.address() + "," + c_.address()});
+    options.insert(options.end(), {"--join", all_addresses()});
     host.relay_options = options;
     host.start();
   }
-  void start_with_etcd(Site& host) { start(host, {"--etcd", etcd_.options().endpoints.front()}); }
+  void start_with_etcd(Site& host) { start(host, {"--etcd", url()}); }
   void stop_all() {
     for (Site* host : {&a_, &b_, &c_}) host->stop();
   }
@@ -40,13 +40,6 @@ class Founding : public testing::Test {
     host.await_status(status, "voters    " + voters);
     EXPECT_EQ(host.open().snapshot().table_names(), (Words{"first", "second"}));
   }
-
-  EtcdServer etcd_;
-  wharf::test::TempDir directory_;
-  std::string key_ = directory_.file("key");
-  Site a_{"a", key_};
-  Site b_{"b", key_};
-  Site c_{"c", key_};
 };
 
 TEST_F(Founding, APromotedPrimaryOustsTheOneThatItReplaced) {
@@ -118,7 +111,7 @@ TEST_F(Founding, ALaterPrimaryTakesOverAQuorumThatHasConfirmedNothing) {
 TEST_F(Founding, ALaterPrimaryTakesItOverThoughOnlyItsPeerWasGivenEtcd) {
   replace_a_by_b();
   for (const char* lost : {"b", "c"}) a_.expect_command({"remove", lost}, 0, "");  // so that it asks nobody
-  a_.relay_options = {"--etcd", etcd_.options().endpoints.front()};
+  a_.relay_options = {"--etcd", url()};
   a_.start();
   a_.await_status(1, "this host is the only voter");
   start(b_);
@@ -147,7 +140,7 @@ TEST_F(Founding, APrimaryThatWaitsSendsItsCommitsAndIsHeard) {
   stop_all();
   program.table("second");
   start_with_etcd(a_);
-  start(b_, {"--etcd", etcd_.options().endpoints.front(), "--failover-after", "3600"});
+  start(b_, {"--etcd", url(), "--failover-after", "3600"});
   b_.await_status(1, "following");
   b_.expect_command({"promote", "--accept-loss"}, 2, "is still there");
   EXPECT_TRUE(b_.open().snapshot().find_table("second"));
@@ -155,9 +148,8 @@ TEST_F(Founding, APrimaryThatWaitsSendsItsCommitsAndIsHeard) {
 
 TEST_F(Founding, NeedsNoAnswerFromEtcdsFirstMember) {
   const Port dead;
-  const std::string url = etcd_.options().endpoints.front();
   a_.stop();
-  start(a_, {"--etcd", "http://" + dead.address() + "," + url + "," + url});
+  start(a_, {"--etcd", "http://" + dead.address() + "," + url() + "," + url()});
   a_.await_status(0, "voters    a, b, c");
 }
 

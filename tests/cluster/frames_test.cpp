@@ -22,7 +22,11 @@ std::vector<Message> every_message() {
           WantPages{{1, 2}},
           Condition{0640, true, {"is weak"}},
           Capacity{1},
-          Ping{1, 2, true}};
+          Ping{1, 2, true},
+          KeyProofs{{"one", "two"}},
+          Requests{1, 2, 3, {"a\0b"s, ""}},
+          Verdicts{1, 2, {"a", ""}, 3, true, "why"},
+          Synced{1, 2, 3}};
 }
 
 Record full_record() {
@@ -67,14 +71,16 @@ TEST(Frames, TheBytesChangeOnlyWithTheVersion) {
   std::string stream;
   append_frame(stream,
                Greeting{.database = "d", .page_format = "f", .from = "a", .to = "b", .message_kinds = 1});
+  std::vector<uint64_t> hashes;  // of the stream up to each kind
   for (const Message& message : every_message()) {
     if (!std::holds_alternative<Commission>(message))
       append_frame(stream, message);  // which stays on its host
+    uint64_t& hash = hashes.emplace_back();
+    for (const unsigned char byte : stream) hash = hash * 257 + byte;
   }
-  uint64_t hash = 0;
-  for (const unsigned char byte : stream) hash = hash * 257 + byte;
   EXPECT_EQ(protocol_version, 3U);
-  EXPECT_EQ(hash, 4386729368524777501U);
+  EXPECT_EQ(hashes.at(Message(Ping()).index()), 4386729368524777501U);  // all that 0.8 knows
+  EXPECT_EQ(hashes.back(), 3618207847109475855U);
 }
 
 TEST(Frames, DamageIsRefusedWithItsCause) {
@@ -109,12 +115,27 @@ TEST(RecordJson, IsReadAsItWasStoredOrRefused) {
   const auto with = [&](const std::string& old, const char* changed) {
     return refusal_of([&] { decode_record(std::string(text).replace(text.find(old), old.size(), changed)); });
   };
-  EXPECT_THAT(with(R"("format":2)", R"("format":3)"), HasSubstr("format 3"));
+  EXPECT_THAT(with(R"("format":2)", R"("format":4)"), HasSubstr("format 4"));
   EXPECT_THAT(with("follow", "rest"), HasSubstr("unknown field or value"));
   EXPECT_THAT(with(R"(["a","b"])", R"(["a","q"])"), HasSubstr("not a member"));
   EXPECT_THAT(with(R"("epoch":7)", R"("epoch":4)"), HasSubstr("impossible"));
   EXPECT_THAT(with(R"("epoch":7)", R"("epoch":7e40)"), HasSubstr("has the number"));
   EXPECT_THAT(with("{", "["), HasSubstr("damaged"));
+}
+
+TEST(RecordJson, HasTheFormatOfTheLastReleaseUnlessStandbysMayWrite) {
+  Record record = full_record();
+  const std::string before = encode_record(record);
+  EXPECT_THAT(before, testing::AllOf(HasSubstr(R"("format":2)"), testing::Not(HasSubstr("writers"))));
+  record.allow_writes({"b"});
+  EXPECT_THAT(encode_record(record), HasSubstr(R"("format":3)"));
+  EXPECT_TRUE(decode_record(encode_record(record)) == record);
+  Record denied = record;
+  denied.deny_writes({});
+  EXPECT_THAT(encode_record(denied), HasSubstr(R"("past_writers":["b"])"));
+  EXPECT_TRUE(decode_record(encode_record(denied)) == denied);
+  record.writers.clear();
+  EXPECT_EQ(encode_record(record), before);
 }
 
 TEST(Fuzz, ChangedFramesAndRecordsAreRefusedOrReadExactly) {

@@ -59,6 +59,7 @@ void FullDisks::expect_quorum_to_refuse_growth_and_go_on(const char* kept_key) {
   a_.await_status(0, "voters    a, b, c");
   const std::optional<Error> refusal = caught([&] { load(); }, Errc::no_space);
   ASSERT_THAT(refusal.value().what(), HasSubstr("too few of its quorum's hosts have room"));
+  a_.await_status(1, "too few voters have room");
 
   primary_.update([&](Transaction& each) { each.erase(rows_, "1000000"); });
   for (const Site* host : {&a_, &b_, &c_}) {
@@ -77,6 +78,36 @@ TEST_F(FullDisks, AQuorumDoesSoWhereTheLogTakesOverHalfOfADisk) {
   for (const Site* host : {&b_, &c_})
     ASSERT_EQ(mount("none", folder_of(*host).c_str(), "tmpfs", MS_REMOUNT, "size=64m"), 0);
   expect_quorum_to_refuse_growth_and_go_on("1000001");
+}
+
+TEST_F(FullDisks, AQuorumAnswersReadsThoughMostDisksFillWhileCommitsAreOnTheirWay) {
+  const EtcdServer etcd;
+  a_.expect_command({"init", "--key-out", key_, "--etcd", etcd.options().endpoints.front()}, 0,
+                    "is a primary now");
+  for (Site* host : {&a_, &b_, &c_}) {
+    host->relay_options.insert(host->relay_options.end(), {"--failover-after", "20"});
+    host->start();
+  }
+  a_.await_status(0, "voters    a, b, c");
+  for (Site* host : {&b_, &c_}) host->signal(SIGSTOP);
+  std::vector<Ticket> tickets;
+  const auto write = [&](Transaction& each, size_t row) {
+    each.put(rows_, std::to_string(row), std::string(100'000, 'x'));
+  };
+  if (caught([&] { primary_.update_many(130, write, tickets); }, Errc::busy))
+    GTEST_SKIP() << "the primary took a second for these commits, and so noticed that nobody answers";
+  for (Site* host : {&b_, &c_}) {
+    ASSERT_NE(run({"/bin/cp", "/dev/zero", folder_of(*host) + "/junk"}).status, 0);
+    host->signal(SIGCONT);
+  }
+  for (Site* host : {&b_, &c_}) host->await_log("refused 'a'");
+  // One standby may have stored more than the other, which then rightly waits for those commits.
+  const auto answers = [](const Site* host) {
+    return !caught([&] { (void)Database::open(host->path(), {.timeout = 1s}).snapshot(); }, Errc::busy);
+  };
+  await("a standby to answer", [&] { return answers(&b_) || answers(&c_); });
+  std::filesystem::remove(folder_of(b_) + "/junk");
+  primary_.wait(tickets.back());
 }
 
 TEST_F(FullDisks, APrimaryIsPromotedAgainWithNoRoomToNoteItsTerm) {

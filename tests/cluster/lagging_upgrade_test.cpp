@@ -6,6 +6,7 @@
 #include "host/state_directory.h"
 #include "net/tls.h"
 #include "refusals.h"
+#include "tree/nonces.h"
 
 namespace wharf::cluster::test {
 namespace {
@@ -72,6 +73,22 @@ TEST_F(LaggingUpgrade, TheClusterGoesOnAfterOneFullStopWithOneRecordAndAList) {
   fs::remove_all(a_.state_dir());
   for (Site* host : {&a_, &c_}) host->start();
   a_.await_status(1, "it waits for b.");
+}
+
+TEST_F(LaggingUpgrade, CommitsDrawNoncesOnceEveryHostIsKnownToReadThem) {
+  for (Site* host : {&a_, &b_, &c_}) host->start();
+  a_.await_status(0, "c at");
+  Database primary = a_.open();
+  wharf::Point last, before;
+  Ticket ticket;
+  await("a nonce", [&] {
+    ticket = primary.update_deferred([](Transaction& each) { each.put(each.create_table("t"), "k", "v"); });
+    before = std::exchange(last, primary.point_of(ticket));
+    return last.epoch != before.epoch && tree::is_same_epoch(last.epoch, before.epoch);
+  });
+  Database standby = c_.open();
+  EXPECT_EQ(standby.snapshot(Freshness::at_least(ticket)).point(), last);
+  EXPECT_FALSE(standby.holds({last.epoch ^ 0x5a5a5a, last.number}));
 }
 
 TEST_F(LaggingUpgrade, AReplacedPrimaryIsNotFreedAndFollowsItsSuccessor) {

@@ -36,7 +36,7 @@ class BusyEnd : public testing::Test {
     });
   }
 
-  TlsContext tls_{Key{1}};
+  TlsContext tls_{Keys{Key{1}}};
   std::shared_ptr<SharedConnection> busy_;
   std::optional<SharedConnection> awake_;
   LinkKeeper keeper_{2ms};

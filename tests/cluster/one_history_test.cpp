@@ -8,6 +8,7 @@
 #include "host/state_directory.h"
 #include "net/tls.h"
 #include "refusals.h"
+#include "tree/nonces.h"
 
 namespace wharf::cluster::test {
 namespace {
@@ -98,8 +99,9 @@ TEST_F(OneHistory, APrimaryThatLosesALinkBeginsATermAndKeepsItsTickets) {
   const Ticket before = commit();
   b_.kill();
   Ticket after;
-  await("a new epoch",
-        [&] { return database.point_of(after = commit()).epoch != database.point_of(before).epoch; });
+  await("a new epoch", [&] {
+    return !tree::is_same_epoch(database.point_of(after = commit()).epoch, database.point_of(before).epoch);
+  });
   b_.start();
   for (const Ticket ticket : {before, after}) EXPECT_NO_THROW(b_.open().wait({ticket.token}));
 }
@@ -553,6 +555,42 @@ TEST_F(OneHistory, ASwitchToADeadPrimaryFails) {
   a_.expect_command({"switch", "--to", "a"}, 0, "is the primary");
   a_.kill();
   EXPECT_EQ(run({WHARF_COMMAND, "cluster", "switch", a_.path(), "--to", "a", "--timeout", "0.2"}).status, 4);
+}
+
+// No relay runs, and the test holds the elections in their place.
+TEST_F(OneHistory, ASwitchAsksAgainUntilItsHeirHasOpenedAnEpoch) {
+  init_quorum();
+  Etcd etcd(etcd_.value().options(), glance_at(a_.path()).database);
+  const auto elect = [](Record& record, const Name& winner) {
+    record.raise_term();
+    record.name_primary(winner);
+    record.open({.term = record.term, .number = record.opened.number + 1});
+  };
+  etcd.update([&](Record& record) {
+    record = Record::found("a", "a", record.opened);
+    for (const char* name : {"b", "c"}) record.add(name, name);
+    record.voters = {"a", "b", "c"};
+    elect(record, "a");
+  });
+  const std::string output = directory_.file("output");
+  wharf::test::Process command([&] {
+    execute_into(output, {WHARF_COMMAND, "cluster", "switch", a_.path(), "--to", "b", "--timeout", "120"});
+  });
+  const auto once_asked = [&](const std::function<void(Record&)>& change) {
+    await("the command to ask for b", [&] { return etcd.read().record.preferred == "b"; });
+    etcd.update(change);
+  };
+  once_asked([&](Record& record) { elect(record, "c"); });
+  once_asked([&](Record& record) {
+    record.raise_term();
+    record.name_primary("b");  // which is replaced before it opens
+    elect(record, "a");
+  });
+  once_asked([&](Record& record) { elect(record, "b"); });
+  command.join();
+  EXPECT_EQ(command.wait_status(), 0);
+  EXPECT_THAT(file_text(output), HasSubstr("'b' is the primary"));
+  EXPECT_EQ(etcd.read().record.preferred, "");
 }
 
 TEST_F(OneHistory, PromoteIsRefusedWhileTheWinnersWaitForAPreferredHost) {

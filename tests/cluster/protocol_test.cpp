@@ -162,6 +162,30 @@ TEST(Leader, DoesNotSendAWholeBacklogAgainForEachBatchThatIsMissed) {
   }
 }
 
+class Paced : public Protocol {
+ protected:
+  Paced() : Protocol(4, {.non_voter_gap = 20ms}) {}
+};
+
+TEST_F(Paced, AHostWithNoVoteGetsCommitsInBatchesUnlessItsProgramsWait) {
+  world.edit_record([](Record& record) { record.move("d", "d", Duty::follow); });
+  world.run_for(3s);
+  Host& d = world.hosts.at("d");
+  const auto count_batches = [&](bool is_read) {
+    std::set<uint64_t> ends;
+    for (int commit = 0; commit < 100; ++commit) {
+      EXPECT_TRUE(commits(a) && (!is_read || reads(d, 30ms)));
+      ends.insert(d.engine.last().number);
+    }
+    return ends.size();
+  };
+  EXPECT_LT(count_batches(false), 10U);
+  world.run_for(45ms);
+  EXPECT_EQ(d.engine.confirmed(), a.engine.last());
+  EXPECT_EQ(count_batches(true), 100U);
+  EXPECT_TRUE(reads(d, 1ms));
+}
+
 TEST_F(Protocol, AVoterWhoseEngineLosesItsHistoryIsNoLongerSure) {
   commit_without_c_and_lose_a();
   b.engine = {};
@@ -169,7 +193,7 @@ TEST_F(Protocol, AVoterWhoseEngineLosesItsHistoryIsNoLongerSure) {
   EXPECT_THAT(b.notes, HasSubstr("the database needs a fresh copy"));
 }
 
-TEST_F(Protocol, ACommitCostsOneRoundTripAndOneSyncAndAFreshReadOneOrTwoTrips) {
+TEST_F(Protocol, ACommitCostsOneRoundTripAndOneSyncAndAFreshReadOneTrip) {
   world.conditions = {.network_delay = 2ms, .sync_delay = 4ms};
   for (int round = 0; round < 200; ++round) {
     const Time start = world.now();
@@ -177,8 +201,43 @@ TEST_F(Protocol, ACommitCostsOneRoundTripAndOneSyncAndAFreshReadOneOrTwoTrips) {
     ASSERT_LT(world.now() - start, 8200us);
     ASSERT_TRUE(reads(a, 4200us));
     world.run_for(10ms);
-    ASSERT_TRUE(reads(b, 8200us));
+    ASSERT_TRUE(reads(b, 4200us));
   }
+}
+
+TEST_F(Protocol, AVoterOfThreeConfirmsByItselfAndNoFreshReadMissesThat) {
+  world.run_for(100ms);
+  a.deaf_to = {"b"};
+  c.disk_is_stalled = true;
+  const uint64_t before = a.engine.confirmed().number;
+  ASSERT_FALSE(commits(a));
+  EXPECT_EQ(b.engine.confirmed().number, before + 1);
+  EXPECT_EQ(a.engine.confirmed().number, before);
+  EXPECT_FALSE(reads(a));
+  EXPECT_FALSE(reads(c));
+  c.disk_is_stalled = false;
+  EXPECT_TRUE(reads(a));
+}
+
+TEST_F(Protocol, NoFreshReadMissesWhatAVoterConfirmedBeforeItLostItsDisk) {
+  world.run_for(100ms);
+  const StandIn disk_of_b = b.engine;
+  a.deaf_to = {"b"};
+  c.disk_is_stalled = true;
+  ASSERT_FALSE(commits(a));
+  ASSERT_GT(b.engine.confirmed().number, a.engine.confirmed().number);
+  world.replace_disk(b, disk_of_b);
+  world.reset_link(a, "b");
+  b.disk_is_stalled = true;
+  world.heal_network();
+  world.start(b);
+  EXPECT_FALSE(reads(a, 400ms));
+}
+
+TEST_F(Protocol, FreshReadsGoOnWhileNoStandbyCanSync) {
+  b.disk_is_stalled = c.disk_is_stalled = true;
+  ASSERT_FALSE(commits(a));
+  EXPECT_TRUE(reads(a));
 }
 
 TEST_F(Protocol, AQuietClusterLeavesEtcdsRecordAlone) {
@@ -292,6 +351,24 @@ TEST_F(Protocol, ARestoredPrimaryConfirmsNothingOnAnAcknowledgementThatItRemembe
   world.restore(a, image);
   world.run_for(500ms);
   EXPECT_EQ(a.commits_acknowledged, acknowledged);
+}
+
+TEST_F(Protocol, ARestoredStandbyConfirmsNothingOnThePrimarysWordThatItRemembers) {
+  world.run_for(100ms);
+  const StandIn disk_of_a = a.engine;
+  const StandIn disk_of_b = b.engine;
+  c.deaf_to = {"a"};
+  b.disk_is_stalled = true;
+  ASSERT_FALSE(commits(a));
+  const Machine image = b;
+  world.replace_disk(b, disk_of_b);  // as a power cut does, since the commit was not synced
+  world.replace_disk(a, disk_of_a);
+  b.disk_is_stalled = false;
+  world.heal_network();
+  for (Host* host : {&a, &b}) world.start(*host);
+  expect_all_level();
+  world.restore(b, image);
+  EXPECT_NO_THROW(world.run_for(500ms));
 }
 
 TEST_F(Protocol, ARestoredNodeDoesNotTakeTheOfficeThatItsRunWonLater) {
@@ -410,6 +487,31 @@ TEST_F(Protocol, ASwitchUnderLoadLosesNoWriteAndStopsThemBriefly) {
   EXPECT_EQ(a.commits_acknowledged + c.commits_acknowledged - before, 500 - refused);
 }
 
+TEST_F(Protocol, AnHeirThatIsSlowToReportStillWinsItsElection) {
+  world.edit_record([](Record& record) { record.switch_to("c"); });
+  ASSERT_TRUE(world.run_until([&] { return world.record().primary.empty(); }));
+  c.is_paused = true;
+  world.run_for(350ms);
+  world.resume(c);
+  ASSERT_TRUE(world.run_until([&] { return world.primary() != nullptr; }, 100ms));
+  EXPECT_EQ(world.primary()->name, "c");
+}
+
+TEST_F(Protocol, AnHeirThatNeverReportsDelaysItsElectionOnlyBriefly) {
+  for (const bool dies : {false, true}) {
+    world.edit_record([](Record& record) { record.switch_to("c"); });
+    ASSERT_TRUE(world.run_until([&] { return world.record().primary.empty(); }));
+    const uint64_t term = world.record().term;
+    c.reaches_etcd = false;
+    if (dies) world.cut_power(c);
+    ASSERT_TRUE(elects(dies ? 550ms : 800ms));
+    EXPECT_EQ(world.record().term, term);
+    c.reaches_etcd = true;
+    world.start(c);
+    expect_all_level();
+  }
+}
+
 TEST_F(Protocol, AStandbyCatchesUpFromTheKeptLogAndElseByACopy) {
   world.conditions.commits_kept = 100;
   for (const uint64_t missed : {50, 100'000}) {
@@ -420,6 +522,79 @@ TEST_F(Protocol, AStandbyCatchesUpFromTheKeptLogAndElseByACopy) {
     EXPECT_TRUE(reads(c, 1500ms));  // its peers first wait out their old links
     EXPECT_EQ(c.notes.find("copied") != std::string::npos, missed > 100);
   }
+}
+
+TEST_F(Protocol, ReadsGoOnWhileMostVotersHaveNoRoomForACommit) {
+  const uint64_t term = world.record().term;
+  b.engine.is_full = c.engine.is_full = true;
+  EXPECT_FALSE(commits(a));
+  world.run_for(20s);
+  EXPECT_TRUE(reads(a) && reads(b) && reads(c));
+  EXPECT_THAT(a.node.value().status().trouble, HasSubstr("the disk is full"));
+  EXPECT_EQ(world.record().term, term);
+  c.engine.is_full = false;
+  EXPECT_TRUE(world.run_until([&] { return a.writes.empty(); }, 1s));
+}
+
+TEST_F(Protocol, AHostThatReturnsTakesThePlaceOfAVoterWithNoRoom) {
+  world.cut_power(c);
+  world.run_for(10s);
+  ASSERT_EQ(world.record().voters, (Names{"a", "b"}));
+  b.engine.is_full = true;
+  EXPECT_FALSE(commits(a));
+  world.run_for(10s);
+  world.start(c);
+  world.run_for(3s);
+  EXPECT_TRUE(commits(a));
+}
+
+// c is a voter whose copy is being installed, for as long as the test likes.
+class SlowInstallation : public Protocol {
+ protected:
+  void SetUp() override {
+    Protocol::SetUp();
+    world.conditions.commits_kept = 0;
+    c.engine.installation_steps = UINT64_MAX;
+    c.deaf_to = {"a"};
+    for (int round = 0; round < 3; ++round) ASSERT_TRUE(commits(a, 10));
+    world.heal_network();
+    ASSERT_TRUE(world.run_until([&] { return c.engine.is_installing(); }, 2s));
+  }
+};
+
+TEST_F(SlowInstallation, HoldsUpNoElectionThatNeedsItsReport) {
+  world.kill(a);
+  world.start(a);
+  ASSERT_TRUE(elects(3s));
+  EXPECT_TRUE(commits(*world.primary()));
+  EXPECT_TRUE(c.engine.is_installing());
+}
+
+TEST_F(SlowInstallation, CostsNoElectionThoughThePrimaryHasNobodyElse) {
+  const uint64_t term = world.record().term;
+  world.cut_power(b);
+  world.write(a);
+  world.run_for(60s);
+  EXPECT_EQ(world.record().term, term);
+  c.engine.hurry_installation();
+  EXPECT_TRUE(world.run_until([&] { return a.writes.empty(); }, 1s));
+}
+
+TEST_F(SlowInstallation, LetsTheOtherStandbyComeBackFromALongAbsence) {
+  world.cut_power(b);
+  world.run_for(20s);
+  world.start(b);
+  world.run_for(3s);
+  EXPECT_TRUE(commits(a));
+}
+
+TEST_F(SlowInstallation, LeavesItsHostSureWhenThePrimaryDies) {
+  world.cut_power(a);
+  world.run_for(60s);
+  EXPECT_TRUE(c.node.value().status().sure);
+  c.engine.hurry_installation();
+  ASSERT_TRUE(elects(3s));
+  EXPECT_TRUE(commits(b));
 }
 
 TEST_F(Protocol, AHistoryThatHasPartedIsRefusedAndKept) {
@@ -510,6 +685,26 @@ TEST_F(FiveVoters, TwoDeathsAndThenARestartStopNothing) {
   world.start(a);
   ASSERT_TRUE(elects(2s));
   EXPECT_TRUE(commits(*world.primary()));
+}
+
+TEST_F(FiveVoters, AFallbackSenderReleasesNoReaderOnceItsTermHasEnded) {
+  for (const char* name : {"d", "e"}) {
+    world.hosts.at(name).hears_only_fallback = true;
+    world.hosts.at(name).reaches_etcd = false;
+  }
+  a.fallback_is_unanswered = true;
+  a.paused_alone = {fallback_of("a")};
+  world.edit_record([](Record& record) { record.switch_to("b"); });
+  ASSERT_TRUE(world.run_until([&] { return world.primary() == &b; }, 1s));
+  world.run_for(5ms);
+  world.write(b);
+  ASSERT_TRUE(world.run_until([&] { return a.engine.last() == b.engine.last(); }, 10ms));
+  const uint64_t before = a.engine.confirmed().number;
+  ASSERT_TRUE(world.run_until([&] { return b.engine.confirmed() == b.engine.last(); }, 10ms));
+  world.resume(a);
+  a.is_busy = true;
+  ASSERT_EQ(a.engine.confirmed().number, before);
+  EXPECT_FALSE(reads(a));
 }
 
 TEST_F(FiveVoters, TheLargerSideOfAPartitionElectsThoughBothReachEtcd) {
@@ -649,6 +844,8 @@ TEST(Record, OfFourVotersAnElectionNeedsThreeSureReports) {
   EXPECT_EQ(record.winners(), Names());
   record.reports["c"] = {.last = {2, 11, 8}, .sure = true};
   EXPECT_EQ(record.winners(), Names{"c"});
+  record.reports["c"].sure = false;
+  EXPECT_EQ(record.winners(), Names());
 }
 
 TEST(Record, ALogThatEndsBeforeTheLastOpeningNeverWins) {
@@ -797,6 +994,22 @@ TEST_F(Protocol, StandbysThatArePausedInTurnGoOnWhileEtcdIsDown) {
   expect_all_level();
   world.cut_power(*world.primary());
   EXPECT_TRUE(elects(1s));
+}
+
+TEST_F(Protocol, AStandbyThatIsPausedGoesOnThoughEtcdFailedJustAfterAnElection) {
+  world.cut_power(c);
+  world.run_for(10s);
+  world.start(c);
+  ASSERT_TRUE(world.run_until([&] { return world.record().voters.size() == 3; }));
+  world.run_for(30ms);
+  for (auto& [name, host] : world.hosts) host.reaches_etcd = false;
+  for (Host* host : {&c, &b}) {
+    host->is_paused = true;
+    world.run_for(2s);
+    world.resume(*host);
+    world.run_for(2s);
+    EXPECT_TRUE(commits(a) && reads(*host));
+  }
 }
 
 TEST_F(Protocol, AReportFromBeforeARestoreDoesNotCountOnceItsRunHasResumed) {

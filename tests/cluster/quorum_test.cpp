@@ -7,9 +7,9 @@
 #include <mutex>
 #include <thread>
 
-#include "fleet.h"
 #include "platform/call_filter.h"
 #include "refusals.h"
+#include "three_hosts.h"
 
 namespace wharf::cluster::test {
 namespace {
@@ -110,32 +110,22 @@ class Client {
   std::jthread reader_;
 };
 
-class Quorum : public testing::Test {
+class Quorum : public ThreeHosts {
  protected:
   Quorum() {
     create_small(a_.path()).table("order");
-    for (Site* host : hosts_)
-      host->relay_options = {"--join", a_.address() + "," + b_.address() + "," + c_.address()};
+    for (Site* host : hosts_) host->relay_options = {"--join", all_addresses()};
   }
 
   void start() {
-    a_.expect_command({"init", "--key-out", key_, "--etcd", url()}, 0, "is a primary now");
-    for (Site* host : hosts_) host->start();
+    found_quorum();
     await_whole();
   }
 
-  const std::string& url() const { return etcd_.options().endpoints.front(); }
-
   Site& await_primary() {
-    Site* found = nullptr;
-    await("a primary", [&] {
-      for (auto& [host, client] : clients_) {
-        host->check();
-        if (host->open().role().role == wharf::Role::primary) found = host;
-      }
-      return found != nullptr;
-    });
-    return *found;
+    std::vector<Site*> hosts;
+    for (const auto& [host, client] : clients_) hosts.push_back(host);
+    return await_primary_among(hosts);
   }
 
   void await_whole() {
@@ -161,13 +151,6 @@ class Quorum : public testing::Test {
     for (Site* host : hosts) ledger_.check(host->open().snapshot());
   }
 
-  EtcdServer etcd_;
-  wharf::test::TempDir directory_;
-  std::string key_ = directory_.file("key");
-  Site a_{"a", key_};
-  Site b_{"b", key_};
-  Site c_{"c", key_};
-  std::array<Site*, 3> hosts_{&a_, &b_, &c_};
   Ledger ledger_;
   std::map<Site*, Client> clients_;
 };

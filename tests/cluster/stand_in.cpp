@@ -38,16 +38,20 @@ std::vector<Commit> StandIn::read_commits(uint64_t after, size_t bytes_max) cons
 
 void StandIn::append(std::span<const Commit> commits) {
   require(!writes_allowed_, "a primary took another's commits");
+  require(!installing_, "a commit was appended during an installation");
+  if (is_full) throw LacksRoom("the disk is full");
   Point parent = last();
   for (const Commit& commit : commits) {
     parent = point_after(parent, commit.point.term, commit.bytes);
     if (parent != commit.point) throw Refused(to_string(commit.point) + " is damaged");
   }
+  incoming_ = {};
   log_.insert(log_.end(), commits.begin(), commits.end());
 }
 
 void StandIn::undo_to(uint64_t number) {
   require(!writes_allowed_, "a primary was rewound");
+  require(!installing_, "a commit was undone during an installation");
   require(number >= confirmed_, "a confirmed commit was undone");
   for (; durable_ > number; --durable_) undone_.insert(undone_.begin(), log_[durable_ - 1]);
   log_.resize(number);
@@ -55,11 +59,12 @@ void StandIn::undo_to(uint64_t number) {
 
 void StandIn::confirm(uint64_t number) {
   require(number <= durable_, "a commit was shown before it was durable");
-  confirmed_ = std::max(confirmed_, number);
+  if (!installing_) confirmed_ = std::max(confirmed_, number);
 }
 
 Point StandIn::begin_term(uint64_t term) {
   require(!writes_allowed_, "an epoch began among the commits of another");
+  require(!installing_, "an epoch began during an installation");
   return order(term, "epoch" + std::to_string(term));
 }
 
@@ -82,6 +87,7 @@ std::optional<CopyPart> StandIn::read_copy_ahead(const Name& standby) {
 
 void StandIn::write_copy(const CopyPart& part) {
   require(!writes_allowed_, "a primary took a copy");
+  require(!installing_, "a part was written during an installation");
   if (part.at.offset == 0) incoming_ = {part.at.point};
   require(part.at == copy_wish().at, "a part of a copy is out of place");
   incoming_.bytes += part.bytes;
@@ -90,15 +96,22 @@ void StandIn::write_copy(const CopyPart& part) {
   if (copy.last() != part.at.point) throw Refused("the copy is damaged");
   require(copy.log_.size() >= confirmed_ && copy.point_at(confirmed_) == confirmed(),
           "a copy replaced a confirmed commit");
-  log_ = std::move(copy.log_);
+  installing_ = std::move(copy.log_);
+  steps_left_ = installation_steps.value_or(part.at.point.digest % 2 * (part.at.point.digest / 2 % 400));
+}
+
+bool StandIn::end_installation() {
+  if (!installing_ || steps_left_-- != 0) return false;
+  log_ = *std::exchange(installing_, std::nullopt);
   undone_.clear();
   kept_ = confirmed_ = durably_confirmed_ = durable_ = log_.size();
   on_sync();
+  return true;
 }
 
 void StandIn::release_reads(uint64_t read_index) {
   require(read_index <= read_index_, "a read was released before it began");
-  released_read_index_ = std::max(released_read_index_, read_index);
+  if (!installing_) released_read_index_ = std::max(released_read_index_, read_index);
 }
 
 Point StandIn::write(const std::string& value) {

@@ -33,8 +33,14 @@ class StandIn final : public Engine {
   std::optional<CopyPart> read_copy_ahead(const Name& standby) override;
   CopyWish copy_wish() const override { return {{incoming_.point, incoming_.bytes.size()}}; }
   void write_copy(const CopyPart& part) override;
+  bool is_installing() const override { return installing_.has_value(); }
+  bool end_installation() override;
+  std::optional<uint64_t> installation_steps;  // by default the copy's digest decides
+  void hurry_installation() { steps_left_ = 0; }
   uint64_t read_index() const override { return read_index_; }
   void release_reads(uint64_t read_index) override;
+  Forwarding* forwarding() override { return forwarding_end; }
+  Forwarding* forwarding_end = nullptr;
 
   // For workers. A value is one word, and the first commit of term 7 has the value "epoch7".
   Point write(const std::string& value);
@@ -43,6 +49,7 @@ class StandIn final : public Engine {
   const std::string& value_of(uint64_t number) const { return log_.at(number - 1).bytes; }
 
   // For the disk.
+  bool is_full = false;
   std::function<void()> on_sync = [] {};
   void sync_to(uint64_t number);
   void keep_only(uint64_t commits);
@@ -68,6 +75,8 @@ class StandIn final : public Engine {
   bool writes_allowed_ = false;
   Commit outgoing_;  // a copy's point and bytes
   Commit incoming_;
+  std::optional<std::vector<Commit>> installing_;
+  uint64_t steps_left_ = 0;
   std::map<Name, CopyPart> last_parts_;
   uint64_t fallbacks_ended_ = 0;
   uint64_t read_index_ = 0;

@@ -14,6 +14,7 @@
 #include "replica/copy_receiver.h"
 #include "replica/copy_sender.h"
 #include "support/child.h"
+#include "support/error_of.h"
 #include "support/failing_writes.h"
 #include "support/handle_of.h"
 #include "wharf/operations.h"
@@ -23,17 +24,9 @@ namespace {
 
 namespace fs = std::filesystem;
 using testing::Not;
+using wharf::test::error_of;
 
 constexpr const char* copied = "copied the database";
-
-std::optional<Errc> error_of(const std::function<void()>& work) {
-  try {
-    work();
-    return std::nullopt;
-  } catch (const Error& error) {
-    return error.code();
-  }
-}
 
 std::optional<Errc> error_of_a_write(const Site& host) {
   return error_of(
@@ -231,6 +224,23 @@ TEST_F(Standbys, AFirstCopyGoesOnAfterBothRelaysAreKilled) {
   EXPECT_GE(a_.times_logged("the rest of a copy"), 1U);
 }
 
+TEST_F(Standbys, APrimaryThatRestartsDuringAFirstCopyOpensByItself) {
+  Transaction filling = primary_.begin();
+  for (int row = 0; row < 100; ++row)
+    filling.put(filling.create_table("large"), std::to_string(row), std::string(30'000, 'x'));
+  filling.commit();
+  a_.relay_options = {"--join", b_.address(), "--copy-rate", "1"};  // which lets one part through
+  for (Site* host : {&a_, &b_}) host->start();
+  await("a part to be noted", [&] { return fs::exists(b_.state_dir() + "/progress"); });
+  b_.await_status(1, "copying");
+  primary_.close();
+  a_.stop();
+  a_.start();
+  primary_ = a_.open();
+  workload_.write(primary_);
+  EXPECT_FALSE(fs::exists(b_.path()));
+}
+
 TEST_F(Standbys, ACopyThatWasWholeButNotInstalledIsFinishedThoughThePrimaryIsIdle) {
   {
     replica::Replica source(handle_of(primary_));
@@ -283,6 +293,17 @@ TEST_F(Standbys, OnlyTheNamedSuccessorIsPromotedWithoutAcceptingLossAndOnlyOnce)
   b_.await_status(0, "c at");
   b_.expect_command({"demote"}, 0, "");
   b_.expect_command({"promote"}, 2, "--accept-loss");
+}
+
+TEST_F(Standbys, ASuccessorWhosePromotionFailedIsStillTheSuccessor) {
+  start_and_await({&b_});
+  a_.await_status(0, "b at");
+  a_.expect_command({"demote", "--to", "b"}, 0, "'b' has them all");
+  const fs::path obstacle = b_.state_dir() + "/host-new";
+  fs::create_directories(obstacle / "in the way");
+  EXPECT_NE(b_.command({"promote"}).status, 0);
+  fs::remove_all(obstacle);
+  b_.expect_command({"promote"}, 0, "is the primary now");
 }
 
 TEST_F(Standbys, ASuccessorMustAcceptLossIfItCannotSeeThatThePrimaryHasNotGoneOn) {

@@ -6,6 +6,7 @@
 
 #include "attach/turnstile.h"
 #include "shared/waiter.h"
+#include "support/child.h"
 #include "support/temp_dir.h"
 #include "wharf/wharf.h"
 
@@ -41,7 +42,8 @@ class Turnstiles : public testing::Test {
   void pass(const Deadline& deadline) {
     const platform::File& file =
         files_.emplace_back(platform::File::open(dir_.file(), platform::Access::write).value());
-    Turnstile(file).pass(deadline);
+    const platform::Mapping start = file.map(1, platform::Access::read);
+    Turnstile(file, start).pass(deadline);
   }
 
   TempDir dir_;
@@ -49,7 +51,7 @@ class Turnstiles : public testing::Test {
 };
 
 TEST_F(Turnstiles, AdmitAFewInEachPeriodThoughNobodyLeavesASeat) {
-  constexpr int openers = 20, seats = 4;
+  const auto seats = static_cast<int>(Turnstile::seats()), openers = 5 * seats;
   const platform::Nanos began = platform::now();
   for (int opener = 0; opener < openers; ++opener) pass(Deadline(Deadline::forever));
   const platform::Nanos periods_touched = (platform::now() - began) / (100 * millisecond) + 2;
@@ -57,8 +59,25 @@ TEST_F(Turnstiles, AdmitAFewInEachPeriodThoughNobodyLeavesASeat) {
   Database::open(dir_.file()).table("opens beside them");
 }
 
+TEST_F(Turnstiles, WakeASleeperWhenASeatIsLeft) {
+  const platform::File file = platform::File::open(dir_.file(), platform::Access::write).value();
+  const platform::Mapping start = file.map(1, platform::Access::read);
+  Child sleeper([&] {
+    const platform::File own = platform::File::open(dir_.file(), platform::Access::read).value();
+    uint32_t first_word = 0;
+    own.read(0, mutable_bytes_of(first_word));
+    own.map(1, platform::Access::read).sleep_at_start(first_word, 3600 * platform::second);
+  });
+  Turnstile turnstile(file, start);
+  while (!sleeper.poll()) {
+    turnstile.pass(Deadline(Deadline::forever));
+    turnstile.leave();
+  }
+  EXPECT_TRUE(sleeper.has_succeeded());
+}
+
 TEST_F(Turnstiles, LetAnOpenerThatMayNotWaitGoOnWithoutASeat) {
-  for (int opener = 0; opener < 40; ++opener) pass(Deadline(0));
+  for (int opener = 0; opener < 150; ++opener) pass(Deadline(0));
   EXPECT_NO_THROW(Database::open(dir_.file(), {.timeout = std::chrono::seconds(0)}));
 }
 

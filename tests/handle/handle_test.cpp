@@ -13,11 +13,13 @@
 #include "log/recovery.h"
 #include "platform/instrumented/hooks.h"
 #include "support/child.h"
+#include "support/error_of.h"
 #include "support/temp_dir.h"
 
 namespace wharf {
 namespace {
 
+using test::error_of;
 using Pages = std::map<PageId, std::string>;
 
 Options tiny_options() {
@@ -62,15 +64,6 @@ void expect_newest_pages(Handle& handle, const Pages& model) {
   const Handle::LanePtr lane = handle.lane();
   lane->pin(Start::durable);
   expect_pages(*lane, model);
-}
-
-Errc error_of(const std::function<void()>& call) {
-  try {
-    call();
-  } catch (const Error& error) {
-    return error.code();
-  }
-  return Errc{};
 }
 
 class HandleTest : public testing::Test {

@@ -3,8 +3,10 @@
 #include <sys/stat.h>
 
 #include "api/state.h"
+#include "base/scope_exit.h"
 #include "checkpoint/load.h"
 #include "handle/handle.h"
+#include "platform/instrumented/hooks.h"
 #include "support/temp_dir.h"
 
 namespace wharf {
@@ -18,6 +20,9 @@ void put(Database& database, uint64_t key, size_t bytes) {
 }
 
 TEST(Padding, DoesNotBringCheckpointsSooner) {
+  // Nonces take the place of some padding.
+  instrumented::always_choose("commit.no_nonce");
+  const ScopeExit restore([]() noexcept { instrumented::always_choose(nullptr); });
   constexpr uint64_t checkpoint_bytes = 256 << 10;
   const test::TempDir dir;
   Database database = Database::open(

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <filesystem>
+#include <list>
 #include <thread>
 
 #include "checkpoint/load.h"
@@ -41,6 +42,14 @@ TEST_F(SegmentsTest, AFirstGenerationZeroesOneSmallStepOfEachCopy) {
   EXPECT_LT(handle_.log().file().status().allocated, 3 << 20);
 }
 
+TEST_F(SegmentsTest, ACrowdsFirstGenerationHasAWholeStepAndItsReserve) {
+  std::list<OwnSlot> crowd;
+  while (!region_.is_crowded()) crowd.emplace_back(region_);
+  open_generation();
+  EXPECT_EQ(space_.zeroed(0), space_.step_bytes());
+  EXPECT_GT(space_.allocated(reserve_segments_min), 0);
+}
+
 // Otherwise a checkpoint would count on it on a full disk.
 TEST_F(SegmentsTest, AnAllocationThatATrimOvertakesNeverCounts) {
   constexpr uint32_t bytes = 1 << 20;
@@ -70,7 +79,7 @@ TEST_F(SegmentsTest, OneThatHasLostItsSpaceGetsItAgainBeforeItIsTaken) {
   std::filesystem::resize_file(dir_.file() + "-commits", 0);
   const Generation first = region_.header().first_generation;
   ASSERT_EQ(segments_.assign(first, Room::reserve, 1), Retry::needs_zeros);
-  segments_.zero_next(1, handle_.deadline());
+  segments_.zero_next(*slot_, 1, handle_.deadline());
   ASSERT_EQ(segments_.assign(first, Room::reserve, 1), Retry::none);
   EXPECT_GE(handle_.log().file().status().allocated,
             log_copies * space_.zeroed(segments_.find(first).value()));
@@ -216,6 +225,7 @@ TEST_F(SegmentsTest, TheFillerSlowsDownAsItsLeadGrows) {
   while (const std::optional<platform::Nanos> pause = filler.step()) pauses.push_back(*pause);
   ASSERT_TRUE(std::ranges::is_sorted(pauses));
   EXPECT_LE(pauses.front(), platform::millisecond);
+  EXPECT_LE(pauses.at((3 << 20) / space_.step_bytes()), platform::microsecond) << "direct writes need a lead";
   EXPECT_GE(pauses.back(), 10 * platform::millisecond) << "a step takes 4 ms of a cloud volume's bandwidth";
 }
 

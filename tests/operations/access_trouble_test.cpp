@@ -63,6 +63,18 @@ class Users : public Access {
   }
 };
 
+TEST_F(Users, ACompactionThatCannotLookForLeftoversFails) {
+  as_user(alice, [&] {
+    Database database = open();
+    compact(database);
+  });
+  chmod(dir_.path().c_str(), 0733);
+  as_user(alice, [&] {
+    Database database = open();
+    EXPECT_THAT([&] { compact(database); }, FailsWith(Errc::io, "may hold erased rows"));
+  });
+}
+
 TEST_F(Users, SideFilesThatRootMakesBelongToTheOwner) {
   chmod(path_.c_str(), 0600);
   const Database database = open();

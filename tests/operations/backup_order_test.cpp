@@ -155,6 +155,26 @@ TEST_F(BackupOrder, AChainGoesOnAfterATimeInAClusterButNotFromAnOlderCopy) {
   EXPECT_EQ(day_in("spare"), "alone again");
 }
 
+TEST_F(BackupOrder, AChainThatBeganInAClusterGoesOnAfterItByItsPoint) {
+  set_day("a", "lone");
+  fs::copy_file(file("a"), file("older"));
+  BackupInfo full;
+  for (const std::string name : {"older", "a"}) {
+    Database database = open(name);
+    replica::Replica relay(handle_of(database));
+    relay.begin_term(1, replica::Confirming::alone);
+    put_rows(database, "t", {{"day", "in a cluster"}});
+    if (name == "a") full = backup(database, file("full"));
+    relay.leave();
+  }
+  for (const std::string name : {"a", "older"}) set_day(name, "alone again");
+  const BackupOptions options{.since = full.next_since, .point = full.point};
+  EXPECT_THAT([&] { back_up("older", "next", options); }, FailsWith(Errc::invalid_argument, "older copy"));
+  back_up("a", "next", options);
+  restore({file("full"), file("next")}, file("restored"));
+  EXPECT_EQ(day_in("restored"), "alone again");
+}
+
 TEST_F(BackupOrder, AHostsIncrementOfEveryPageReplacesARestoredCopyOnlyIfItHasItsCommits) {
   set_day("a", "lone");
   {

@@ -240,6 +240,20 @@ TEST_F(ContainedDamage, ADamagedListOfEpochsStopsNoCommitOrBackup) {
   EXPECT_THAT(check(db(), full_speed).damage, IsEmpty());
 }
 
+TEST_F(ContainedDamage, DamagedNoncesStopNoBackupByAHandleThatHasThemCached) {
+  create();
+  compact(db(), {.pace = full_speed});
+  const PageId id = look([](Handle&, Lane& lane) { return tree::read_root_record(lane).nonces_root; });
+  const uint64_t offset = stored(id).image_offset + 40;
+  std::ignore = db().snapshot().point();  // which reads that page
+  overwrite(path_, offset, std::string(1, static_cast<char>(~read_file(path_).at(offset))));
+  ASSERT_EQ(check(db(), full_speed).damage.at(0).owner, "the history's nonces");
+  backup(db(), dir_.file("full"), {.pace = full_speed});
+  restore({dir_.file("full")}, dir_.file("restored"));
+  EXPECT_EQ(contents_of(dir_.file("restored")), contents_of(db().snapshot()));
+  EXPECT_THAT(check(db(), full_speed).damage, IsEmpty());
+}
+
 TEST_F(ContainedDamage, AnIncrementBuildsOnABackupThatLeftOutLeaks) {
   create();
   spoil([&] { return pages_to(hit_, key_of(0)).front(); });
@@ -744,8 +758,10 @@ class UnreadableMap : public ContainedDamage {
     put_rows(db(), "sound", rows_);
     sound_ = db().table("sound");
     hit_ = db().table("hit");
+    instrumented::always_choose("commit.no_nonce");  // their pages would lie among the table's
     for (const auto& [key, value] : hit_rows_) put(hit_, key, value);
     compact(db(), {.pace = full_speed});
+    instrumented::always_choose(nullptr);
   }
 
   Copies leaf_of(uint64_t row) { return stored(pages_to(hit_, key_of(row)).back()).map_leaf; }

@@ -1,7 +1,6 @@
 // A large crowd's waiters look less often, and keep less memory. Only the least length of a wait is checked, which load cannot spoil.
 #include <deque>
 
-#include "log/traffic.h"
 #include "operations/fixture.h"
 #include "support/handle_of.h"
 #include "support/heap.h"
@@ -25,10 +24,20 @@ class LargeCrowd : public testing::Test {
 };
 
 TEST_F(LargeCrowd, GivesItsFlusherLongerTheMoreAreWaiting) {
-  const std::unique_ptr<Child> flusher = stop_child_at("flush.before_write", [&] {
-    put_rows(Database::open(dir_.file()), "t", {{"a", ""}});
+  // Its deferred commits stand for the waiters', and the thread that flushes them never finishes.
+  const std::unique_ptr<Child> flusher = idle_child([&](const std::function<void()>& idle) {
+    Database database = Database::open(dir_.file());
+    const Table table = database.table("t");
+    put_rows(database, "t", {{"a", ""}});
+    instrumented::on_step([](std::string_view step) {
+      if (step == "flush.before_write") sleep_forever();
+    });
+    std::vector<Ticket> tickets;
+    database.update_many(
+        members / 4, [&](Transaction& txn, size_t /*index*/) { txn.put(table, "k", "w"); }, tickets);
+    idle();
   });
-  for (uint32_t waiter = 0; waiter < members; ++waiter) Traffic(region_->flush.traffic).arrive();
+  ASSERT_TRUE(eventually([&] { return Lease::holder(region_->flush.turn).has_value(); }));
   const platform::Nanos began = platform::now();
   put_rows(database_, "t", {{"b", ""}});
   EXPECT_GE(platform::now() - began, members * 25 * platform::microsecond);

@@ -6,6 +6,7 @@
 #include "operations/fixture.h"
 #include "platform/file.h"
 #include "store/root.h"
+#include "support/without_nonces.h"
 
 namespace wharf::test {
 namespace {
@@ -292,6 +293,7 @@ TEST_F(TinyFeed, AKilledLargeTransactionLeavesNoEvents) {
 }
 
 TEST_F(TinyFeed, StaysWithinItsSizeAndTellsAConsumerThatFellBehind) {
+  const WithoutNonces without_nonces;
   follow({.keep_bytes = small_feed_bytes});
   Feed late = db().feed(feed_->point());
   const Table fed = table();
@@ -427,7 +429,7 @@ TEST_F(TinyFeed, BackupsLeaveItOutUnlessAsked) {
     }
     const std::string target = file.string() + ".db";
     restore(chain, target);
-    EXPECT_EQ(features_of(target), with_feed ? feed_feature : 0);
+    EXPECT_EQ(features_of(target), (with_feed ? feed_feature : 0) | nonces_feature);
     Database restored = Database::open(target, {.read_only = true});
     expect_sound(restored);
     EXPECT_TRUE(contents_of(restored.snapshot()) == contents_of(db().snapshot()));
@@ -451,7 +453,8 @@ TEST(FeedFiles, ItOutlastsACrashAndIsFlaggedInTheRoot) {
     Feed feed = database.feed(feed_status(database).start);
     EXPECT_THAT(read_all(feed).back(), testing::Contains("put t k=v"));
   }
-  EXPECT_EQ(features_of(dir.file()), feed_feature | delta_buffers_feature | mirror_serials_feature);
+  EXPECT_EQ(features_of(dir.file()),
+            feed_feature | delta_buffers_feature | mirror_serials_feature | nonces_feature);
 }
 
 TEST(FeedFiles, DamageInItIsNamedAndSparesTheTables) {

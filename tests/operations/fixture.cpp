@@ -15,6 +15,7 @@
 #include "base/scope_exit.h"
 #include "checkpoint/headroom.h"
 #include "handle/handle.h"
+#include "log/second_copy.h"
 
 namespace wharf::test {
 namespace {
@@ -79,6 +80,11 @@ void spoil_every(const std::string& path, const std::string& text) {
     overwrite(path, at, {static_cast<char>(~text[0])});
 }
 
+void tear_log_at(const std::string& log, uint64_t offset, uint32_t segment_bytes) {
+  for (const uint64_t place : {offset, other_copy(offset, segment_bytes)})
+    overwrite(log, place - place % disk_sector_bytes, std::string(disk_sector_bytes, 0));
+}
+
 void copy_database(const std::string& from, const std::string& to) {
   for (const char* suffix : {"-note", "", "-commits"}) {  // so that no file knows of more than the log holds
     fs::remove(to + suffix);
@@ -89,7 +95,7 @@ void copy_database(const std::string& from, const std::string& to) {
 std::string memory_path(const std::string& path) {
   const platform::File main = platform::File::open(path, platform::Access::read).value();
   const platform::Holder holder =
-      Handover(main, false).find_holder([](auto /*any*/) { return true; }).value();
+      Handover(main, std::nullopt, false).find_holder([](auto /*any*/) { return true; }).value();
   return concat("/proc/", holder.process, "/fd/", holder.descriptor);
 }
 

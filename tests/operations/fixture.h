@@ -27,6 +27,8 @@ void write_file(const std::string& path, const std::string& bytes);
 void overwrite(const std::string& path, uint64_t offset, const std::string& bytes);
 // Overwrites the start of `text` wherever the file has it, so in both copies of a log.
 void spoil_every(const std::string& path, const std::string& text);
+// Puts zeros in that sector of both copies of a log, as a torn write leaves them in a new segment.
+void tear_log_at(const std::string& log, uint64_t offset, uint32_t segment_bytes);
 void copy_database(const std::string& from, const std::string& to);  // with its side files
 // Leads to the shared memory of a database that is open.
 std::string memory_path(const std::string& path);

@@ -58,8 +58,7 @@ TEST_F(Idle, DamageToTheLastCommitIsReportedWithoutTheSharedFile) {
   });
   fs::remove(note_file_);
   const size_t last = read_file(log_).rfind("last payment");
-  overwrite(log_, last, "L");
-  overwrite(log_, other_copy(last, Geometry().segment_bytes), "L");  // which leaves only the note to tell
+  tear_log_at(log_, last, Geometry().segment_bytes);  // which leaves only the note to tell
   EXPECT_THAT([&] { Database::open(path_); }, FailsWith(Errc::incompatible, "its log"));
 }
 

@@ -185,13 +185,18 @@ TEST_F(LogBytes, RecordsOfUnknownKindsLengthsOrFeaturesAreRefused) {
     expect_refused_after([&] { forge(record, change); }, Errc::corrupt, "unknown record");
   };
   const size_t commit_bytes = commit.header.bytes - sizeof(RecordHeader);
-  for (const int kind : {0, 5, 0x102}) expect_malformed(commit, static_cast<RecordKind>(kind), commit_bytes);
+  for (const int kind : {0, 6, 7}) expect_malformed(commit, static_cast<RecordKind>(kind), commit_bytes);
   expect_malformed(commit, RecordKind::commit, commit_bytes + 8);
   expect_malformed(commit, RecordKind::padding, commit_bytes);
   expect_malformed(commit, RecordKind::opening, sizeof(Opening));
   for (const size_t bytes : {sizeof(RootReset) - 8, sizeof(RootReset) + 8})
     expect_malformed(commit, RecordKind::reset, bytes);
-  expect_malformed(opening, RecordKind::opening, sizeof(Opening) + 8);
+  expect_malformed(opening, RecordKind::reset, sizeof(Opening));
+  const auto lengthen_without_flag = [](RecordHeader& /*header*/, std::string& body) {
+    body[offsetof(Opening, features)] = 0;
+    body.resize(sizeof(Opening) + 8);
+  };
+  expect_refused_after([&] { forge(opening, lengthen_without_flag); }, Errc::corrupt, "unknown record");
 
   const auto set_flag = [](RecordHeader& /*header*/, std::string& body) {
     body[offsetof(Opening, features)] = 64;

@@ -93,7 +93,7 @@ TEST_F(LogDamage, AFlushThatWasNeverSyncedCountsAsTorn) {
     });
     database.update([&](Transaction& change) { change.put(table, "key", marker); });
   });
-  spoil_marker();
+  tear_log_at(log_path_, offset_of_text(marker), segment_bytes);
   EXPECT_TRUE(contents_of(path_) == (Contents{{"t", rows_}}));
 }
 
@@ -405,7 +405,7 @@ TEST_F(LogDamage, ToTheLastFlushIsRefusedAtOnceWithoutTheNote) {
       put_rows(database, "t", {{"last", marker}});
     });
     fs::remove(path_ + "-note");
-    spoil_marker();
+    tear_log_at(log_path_, offset_of_text(marker), segment_bytes);
     EXPECT_THAT([&] { return open(); }, FailsWith(Errc::incompatible, "newer than its log"));
   }
 }

@@ -109,15 +109,12 @@ TEST_P(LogSecondCopy, ARecoveryMendsWhatLiesBelowAHorizonThatOnlyAnOrphanNames) 
                 database.wait(last);
               }).is_killed());
   const std::string log = read_file(log_);
-  const auto harm_both = [&](uint64_t place) {
-    for (const uint64_t at : {place, other_copy(place, segment_bytes)}) overwrite(log_, at, "######");
-  };
   const uint64_t first = place_of(0);
-  harm_both(log.find("<torn>"));
+  tear_log_at(log_, log.find("<torn>"), segment_bytes);
   for (const uint64_t place : {first, other_copy(first, segment_bytes)}) {
     overwrite(log_, place, "#");
     crash_after(path_, options_, [&](Database& database) { expect_every_row(database); });
-    harm_both(log.find("<orphan>") / segment_bytes * segment_bytes);
+    tear_log_at(log_, log.find("<orphan>") / segment_bytes * segment_bytes, segment_bytes);
   }
 }
 
@@ -265,8 +262,12 @@ TEST_P(LogSecondCopy, ADamagedBlockBesideAnUnreadableOneCallsForAnotherTryAndNoS
 
 TEST(LogFlush, ThatTakesOverFromOneThatHasSyncedStoresOneCopyBeforeItWritesTheOther) {
   const TempDir dir;
-  Database database = Database::open(dir.file());
-  put_rows(database, "t", {{"first", "value"}});
+  Child holder([&] {  // paused too, or after a second it would flush what the others have left
+    Database database = Database::open(dir.file());
+    put_rows(database, "t", {{"first", "value"}});
+    raise(SIGSTOP);
+  });
+  ASSERT_TRUE(holder.stops());
   const std::unique_ptr<Child> paused = stop_child_at("flush.synced", [&] {
     put_rows(Database::open(dir.file()), "t", {{"second", "value"}});
   });

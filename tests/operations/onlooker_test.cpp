@@ -283,7 +283,9 @@ TEST_F(Onlooker, WaitsFromItsPositionOnAClosedFileOnceAWriterHasOpenedThat) {
   const Position seen = onlooker().snapshot().position();
   const Database service = writer();
   Database reader = onlooker();
-  const Change none = wait_for_change(reader, reader.table("t"), {}, seen, 0s);
+  const Change doubt = wait_for_change(reader, reader.table("t"), {}, seen, 0s);  // it was another handle's
+  EXPECT_EQ(doubt.kind, Change::Kind::possible);
+  const Change none = wait_for_change(reader, reader.table("t"), {}, doubt.position, 0s);
   EXPECT_FALSE(none);
   put_rows(service, "t", {{"new", "row"}});
   for (const Position after : {seen, none.position})

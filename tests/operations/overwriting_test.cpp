@@ -1,5 +1,6 @@
 // An operator puts a copy back with `cp`, which writes in place, and leaves the service running.
 #include "base/fail.h"
+#include "base/hooks.h"
 #include "operations/bad_sector.h"
 #include "operations/fixture.h"
 
@@ -19,13 +20,33 @@ class Overwriting : public testing::Test {
     overwrite(path_, 0, bytes);
   }
 
+  std::string copy_without(const std::string& value) const {
+    std::string copy = read_file(path_);
+    const size_t page_bytes = Geometry().page_bytes;
+    for (size_t at; (at = copy.find(value)) != std::string::npos;)
+      copy.replace(at - at % page_bytes, page_bytes, page_bytes, '\0');
+    return copy;
+  }
+
+  // As on a kernel that shows no page tables, while the older handles are paused.
+  void as_blind_newcomer(const std::function<void(const Database&)>& body) const {
+    Child child([&] {
+      instrumented::always_choose("open.sees_no_tripwire");
+      body(Database::open(path_));
+    });
+    EXPECT_TRUE(child.succeeds());
+  }
+
+  enum class Copier { truncates, writes_in_place };
+
   // The first commit may be ordered before its flush notices.
-  void expect_stopped_by(const std::string& bytes, Database database) const {
+  void expect_stopped_by(const std::string& bytes, Database database,
+                         Copier copier = Copier::truncates) const {
     const Table table = database.table("t");
     Transaction first = database.begin(), second = database.begin();
     first.put(table, "first", "lost");
     second.put(table, "second", "lost");
-    copy_in(bytes);
+    copier == Copier::truncates ? copy_in(bytes) : overwrite(path_, 0, bytes);
     EXPECT_THROW(first.commit(), Error);
     EXPECT_THAT([&] { second.commit(); }, was_overwritten());
     unrecorded(
@@ -47,7 +68,6 @@ TEST_F(Overwriting, NoLaterCommitIsConfirmedAndTheCopyIsLeftAsItIs) {
   for (const std::string& bytes :
        {yesterday_, today, read_file(dir_.file("other")), std::string(), std::string(1 << 20, 'x')}) {
     for (const bool has_committed : {false, true}) {
-      if (bytes == today && !has_committed) continue;  // that changes nothing
       copy_in(today);
       {
         Database database = Database::open(path_);
@@ -60,7 +80,7 @@ TEST_F(Overwriting, NoLaterCommitIsConfirmedAndTheCopyIsLeftAsItIs) {
   }
 }
 
-// That copy has the session's header and its newest root, so it passes for the session's own file.
+// That copy has the session's header and its newest root, and is written in place, so it passes for the session's own file.
 TEST_F(Overwriting, ACopyOfTheSameSessionThatUndoesACheckpointsFirstWritesLosesNothing) {
   for (const int writes_undone : {1, 2, 5}) {
     const std::string table = concat("after ", writes_undone), value = patterned(20'000, writes_undone);
@@ -70,7 +90,7 @@ TEST_F(Overwriting, ACopyOfTheSameSessionThatUndoesACheckpointsFirstWritesLosesN
       const std::string copy = read_file(path_);
       std::atomic<int> writes = 0;
       instrumented::on_step([&](std::string_view step) {
-        if (step == "checkpoint.before_write" && writes++ == writes_undone) copy_in(copy);
+        if (step == "checkpoint.before_write" && writes++ == writes_undone) overwrite(path_, 0, copy);
       });
       database.checkpoint();
       EXPECT_GT(writes, writes_undone);
@@ -94,7 +114,7 @@ TEST_F(Overwriting, ACopyThatHasTheNewestRootAndLacksItsPagesStopsCommits) {
   const size_t missed = after.find(numbered_rows(500, 100, 3).at(key_of(250))) / page_bytes * page_bytes;
   copy.replace(page_bytes, std::string::npos, after, page_bytes)
       .replace(missed, page_bytes, page_bytes, '\0');
-  expect_stopped_by(copy, database);
+  expect_stopped_by(copy, database, Copier::writes_in_place);
 }
 
 // The copier had passed the place of the checkpoint's pages, but not that of its root.
@@ -111,14 +131,80 @@ TEST_F(Overwriting, SoDoesOneThatReadTheHeaderLast) {
   expect_stopped_by(copy.replace(page_bytes, passed, before, page_bytes, passed), database);
 }
 
-TEST_F(Overwriting, OneSectorOfZerosIsNotTakenForACopy) {
+TEST_F(Overwriting, SoDoesOneThatLacksAnyOneBlock) {
+  Database database = Database::open(path_);
+  const auto rows = numbered_rows(500, 100, 3);
+  put_rows(database, "t", rows);
+  database.checkpoint();
+  expect_stopped_by(copy_without(rows.at(key_of(250))), database);
+}
+
+TEST_F(Overwriting, ACopierThatWritesInPlaceIsNoticedByTheHeader) {
+  const Database database = Database::open(path_);
+  put_rows(database, "t", {{"before", ""}});
+  expect_stopped_by(yesterday_, database, Copier::writes_in_place);
+}
+
+// The older handles are paused, so nobody can tell it of the copy. They have left that page in the shared memory.
+TEST_F(Overwriting, ANewcomerBuildsOnNoPageThatTheCopyLacks) {
+  const std::string key = key_of(250), neighbour = numbered_rows(500, 100, 2).at(key_of(251));
+  const auto service = stop_child_at("test.idle", [&] {
+    const std::array handles{Database::open(path_), Database::open(path_)};
+    for (int round = 0; round < 6; ++round) put_rows(handles.at(round % 2), "t", {{key, key_of(round)}});
+    reached("test.idle");
+  });
+  copy_in(copy_without(neighbour));
+  as_blind_newcomer([&](const Database& newcomer) {
+    EXPECT_THAT([&] { put_rows(newcomer, "t", {{key, "lost"}}); }, FailsWith(Errc::corrupt));
+  });
+}
+
+TEST_F(Overwriting, ANewcomersFlushConfirmsNoCommitOfAnOlderHandle) {
+  const auto service = stop_child_at("test.idle", [&] {
+    Database database = Database::open(path_);
+    const Table table = database.table("t");
+    const auto ticket =
+        database.update_deferred([&](Transaction& change) { change.put(table, "key", "lost"); });
+    reached("test.idle");
+    EXPECT_THAT([&] { database.wait(ticket); }, FailsWith(Errc::outcome_unknown, "was overwritten"));
+  });
+  copy_in(read_file(path_));
+  as_blind_newcomer([](const Database& newcomer) { put_rows(newcomer, "u", {{"a", "b"}}); });
+  service->resume();
+  EXPECT_TRUE(service->succeeds());
+}
+
+TEST_F(Overwriting, ANewcomerLearnsOfTheCopyFromAnOlderHandleThatIsPaused) {
+  const auto service = stop_child_at("test.idle", [&] {
+    const Database database = Database::open(path_);
+    reached("test.idle");
+  });
+  copy_in(read_file(path_));
+  EXPECT_THAT([&] { Database::open(path_); }, was_overwritten());
+}
+
+TEST_F(Overwriting, ACopyWhileANewcomerWaitsDoesNotStopTheNextSession) {
+  std::optional first = Database::open(path_);
+  const auto newcomer = stop_child_at("open.knocks", [&] {
+    put_rows(Database::open(path_), "u", {{"a", "b"}});
+  });
+  first.reset();
+  copy_in(yesterday_);
+  const Database second = Database::open(path_);
+  newcomer->resume();
+  EXPECT_TRUE(newcomer->succeeds());
+  put_rows(second, "u", {{"c", "d"}});
+}
+
+TEST_F(Overwriting, SectorsOfZerosAreNotTakenForACopy) {
   const std::string path = dir_.file("new");
   Database database = Database::open(path);
   const Table other = database.table("other");
   put_rows(database, "t", numbered_rows(500, 100, 3));
   database.checkpoint();
-  const std::string sound = read_file(path), zeros(4096, '\0');
-  for (size_t offset = zeros.size(); offset < sound.size(); offset += zeros.size()) {
+  const std::string sound = read_file(path), zeros(8192, '\0');
+  for (size_t offset = 4096; offset + zeros.size() < std::min<size_t>(sound.size(), 1 << 20);
+       offset += 4096) {
     Transaction change = database.begin();
     change.put(other, "key", key_of(offset));
     overwrite(path, offset, zeros);
@@ -130,7 +216,7 @@ TEST_F(Overwriting, OneSectorOfZerosIsNotTakenForACopy) {
 TEST_F(Overwriting, AHeaderThatMakesNoSenseStopsCommitsThoughTheRootIsThere) {
   const Database database = Database::open(path_);
   put_rows(database, "t", {{"before", ""}});
-  expect_stopped_by(read_file(path_).replace(0, 512, 512, 'x'), database);
+  expect_stopped_by(read_file(path_).replace(0, 512, 512, 'x'), database, Copier::writes_in_place);
 }
 
 TEST_F(Overwriting, NoCommitIsConfirmedWhileTheHeaderCannotBeRead) {
@@ -149,7 +235,7 @@ TEST_F(Overwriting, ACopyFromEarlierInTheSameSessionIsNoticedByItsRoot) {
   const std::string earlier = read_file(path_);
   database.checkpoint();
   put_rows(database, "t", {{"later", ""}});
-  expect_stopped_by(earlier, database);
+  expect_stopped_by(earlier, database, Copier::writes_in_place);
 }
 
 // With no checkpoint in between, the main file's copy is as good as the original, and only the log has lost commits.

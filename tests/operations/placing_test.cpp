@@ -1,6 +1,7 @@
 // Loads and large values, which go straight to the main file (checkpoint/placer.h).
 #include "api/state.h"
 #include "operations/fixture.h"
+#include "support/without_nonces.h"
 #include "wharf/diagnostics.h"
 
 namespace wharf::test {
@@ -68,6 +69,7 @@ TEST_F(Placing, AValueThatIsOverwrittenHardlyUsesTheLogOrGrowsTheFile) {
 }
 
 TEST_F(Placing, AReaderThatHasCachedADroppedTableReadsTheOneInItsPages) {
+  const WithoutNonces without_nonces;
   Database reader = Database::open(path_, options());
   load(db_, "t", rows_);
   for (int pass = 0; pass < 3; ++pass) contents_of(reader.snapshot());

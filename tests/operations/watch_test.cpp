@@ -1,6 +1,7 @@
 #include "ops/watch/watch.h"
 
 #include "api/state.h"
+#include "base/scope_exit.h"
 #include "operations/fixture.h"
 #include "txn/large/drain.h"
 #include "wharf/events.h"
@@ -220,10 +221,58 @@ TEST_F(WatchOfARestoredCopy, MissesNoChangeOfACopyThatIsPutBack) {
   for (const Position seen : {floor + 8, opened + 8, opened + 16}) expect_possible(reader, seen);
 }
 
-TEST_F(WatchOfARestoredCopy, IsQuietAcrossAReopening) {
-  const Position seen = Database::open(restored()).snapshot().position();
+// With no skips, the two histories give out the very same positions.
+TEST_F(WatchOfARestoredCopy, MissesNoChangeAtAnEqualPosition) {
+  instrumented::always_choose("open.skips_no_generations");
+  const ScopeExit restore_choice([]() noexcept { instrumented::always_choose(nullptr); });
+  const std::string copy = read_file(restored());
+  const auto write = [&](const std::string& value) {
+    Database writer = Database::open(restored());
+    put_rows(writer, "main", {{"key", value}});
+    return writer;
+  };
+  const Position kept = write("undone").snapshot().position();
+  write_file(restored(), copy);
+  Database writer = write("redone");
+  ASSERT_EQ(writer.snapshot().position(), kept);
+
   Database reader = Database::open(restored());
-  EXPECT_FALSE(wait_for_change(reader, reader.table("main"), {}, seen, 0s));
+  const Table table = reader.table("main");
+  Notifier notifier(reader);
+  notifier.expect_change(table, Range::prefix("ke"), kept);
+  EXPECT_EQ(notifier.next().value().change.kind, Kind::possible);
+  // Each watcher that kept the number is told, and only once.
+  for (const Range& keys : {Range{}, Range::prefix("k"), Range::prefix("key")}) {
+    const Change found = wait_for_change(reader, table, keys, kept, 0s);
+    EXPECT_EQ(found.kind, Kind::possible);
+    EXPECT_FALSE(wait_for_change(reader, table, keys, found.position, 0s));
+  }
+  EXPECT_EQ(wait_for_commit(reader, kept, 0s).kind, Kind::possible);
+  EXPECT_FALSE(wait_for_commit(reader, kept, 0s));
+}
+
+TEST_F(Watch, SleepsOnEveryPositionThatItsHandleGaveOut) {
+  std::vector<Position> given{position(), set("a", "1")};
+  const auto put = [&](Transaction& transaction, size_t index) {
+    transaction.put(table_, key_of(index), "v");
+  };
+  std::vector<Ticket> tickets;
+  db().update_many(3, put, tickets);
+  given.push_back(db().wait(tickets.back()));
+  for (size_t index = 0; index < 600; ++index) {
+    Transaction transaction = db().begin();
+    put(transaction, index % 3);
+    given.push_back(transaction.commit_deferred().position);
+  }
+  for (const Position seen : given) EXPECT_EQ(look(Range::prefix("z"), seen).kind, Kind::none);
+}
+
+TEST_F(Watch, ADatabaseThatIsMadeAnewHasOtherPositions) {
+  std::set<Position> given;
+  for (int round = 0; round < 4; ++round) {
+    EXPECT_TRUE(given.insert(Database::open(path() + "-anew").snapshot().position()).second);
+    fs::remove(path() + "-anew");
+  }
 }
 
 // A grafted leaf is older than the erase of a key that it comes to cover.
@@ -259,7 +308,7 @@ TEST_F(Watch, WakesThoughTheCommitterDiedBeforeItsFlush) {
 
 TEST_F(Watch, CanBeInterruptedAndRefusesAPositionFromTheFuture) {
   Database other = Database::open(path(), {.interrupted = [asked = 0]() mutable { return ++asked > 3; }});
-  EXPECT_THAT([&] { wait_for_commit(other, position()); }, FailsWith(Errc::interrupted));
+  EXPECT_THAT([&] { wait_for_commit(other, other.snapshot().position()); }, FailsWith(Errc::interrupted));
   EXPECT_THAT([&] { wait_for_commit(db(), position() + 1000); }, FailsWith(Errc::invalid_argument));
   EXPECT_EQ(look({}, position() - 3).position, position());  // no commit ended there
 }

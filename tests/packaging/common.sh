@@ -28,3 +28,10 @@ build_and_test() {
   cmake --build build
   ctest --test-dir build --output-on-failure --no-tests=error
 }
+
+# Fails if any of these binaries loads a library from outside this folder, other than those that every system has.
+check_self_contained() {
+  ldd "$@" >loaded
+  grep -F "=> $(realpath "$work")/" loaded | grep libisal
+  if grep '=>' loaded | grep -vF "=> $(realpath "$work")/" | grep -vE '^\slib(c|m|resolv|gcc_s|stdc\+\+|z)\.so'; then exit 1; fi
+}

@@ -7,6 +7,13 @@ cmake --install "$build_folder" --prefix "$work/elsewhere"
 mv elsewhere prefix # it may be moved
 library_folder=$(dirname "$(find "$work/prefix" -name libwharf.so)")
 [[ ! -e $library_folder/liblmdb.so.0 ]]
+[[ ! -e $library_folder/libsqlite3.so.0 ]]
+if [[ -e $build_folder/sqlite/rows/libsqlite3.so.0 ]]; then
+  sqlite3 plain.db 'create table t(n); insert into t values(1)'
+  prefix/bin/wharf import --rows rows.db plain.db
+  [[ $(LD_LIBRARY_PATH=$library_folder/wharf/sqlite/rows /usr/bin/python3 -c 'import sqlite3
+print(*sqlite3.connect("rows.db").execute("pragma wharf_writers").fetchone())') == default ]]
+fi
 # Programs built on Red Hat ask for the drop-in by its longer name.
 [[ ! -e $library_folder/wharf/lmdb || $library_folder/wharf/lmdb/liblmdb.so.0 -ef $library_folder/wharf/lmdb/liblmdb.so.0.0.0 ]]
 

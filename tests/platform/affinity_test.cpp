@@ -4,6 +4,7 @@
 #include <sched.h>
 #include <sys/resource.h>
 
+#include <thread>
 #include <vector>
 
 #include "platform/process.h"
@@ -41,6 +42,7 @@ TEST_F(Binding, LeavesTheApplicationsThreadsAlone) {
   const int niceness = getpriority(PRIO_PROCESS, 0);
   EXPECT_FALSE(bind_to_core(cores_[0]));
   lower_priority();
+  EXPECT_FALSE(take_precedence());
   EXPECT_EQ(getpriority(PRIO_PROCESS, 0), niceness);
 }
 
@@ -62,6 +64,35 @@ TEST_F(Binding, KeepsToTheCoresThatAnAdministratorHasChosen) {
     EXPECT_EQ(own_cores(), std::vector{cores_[1]});
     EXPECT_FALSE(bind_to_core(cores_[0]));
   });
+}
+
+TEST_F(Binding, PrecedenceIsForOneThreadAndForAWhile) {
+  const int usual = getpriority(PRIO_PROCESS, 0);
+  const Thread thread([&] {
+    const bool is_weightier = take_precedence();
+    EXPECT_EQ(getpriority(PRIO_PROCESS, 0) < usual, is_weightier);
+    if (usual == 0) std::jthread([] { EXPECT_EQ(getpriority(PRIO_PROCESS, 0), 0); }).join();
+    drop_precedence();
+    EXPECT_EQ(getpriority(PRIO_PROCESS, 0), usual);
+  });
+}
+
+TEST_F(Binding, AProgramThatWasMadeNiceStaysSo) {
+  const Thread thread([&] {
+    ASSERT_EQ(setpriority(PRIO_PROCESS, 0, 19), 0);
+    EXPECT_FALSE(take_precedence());
+    EXPECT_EQ(getpriority(PRIO_PROCESS, 0), 19);
+  });
+}
+
+TEST_F(Binding, ACoreThatIsKeptBusyGainsNoIdleTime) {
+  std::jthread([&] {
+    move_to(cores_[0]);
+    const std::optional<Nanos> before = idle_time();
+    if (!before) GTEST_SKIP() << "the kernel's figures are hidden";
+    for (const Nanos end = now() + 200 * millisecond; now() < end;) spin_once();
+    EXPECT_LE(idle_time().value() - *before, 20 * millisecond);
+  }).join();
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include "handle/handle.h"
 #include "operations/fixture.h"
 #include "platform/calls.h"
+#include "platform/signed_off.h"
 
 namespace wharf::test {
 namespace {
@@ -44,6 +45,21 @@ TEST(Growth, IsSyncedBeforeTheCommitThatNeedsItIsOrdered) {
 
 TEST(Growth, IsSyncedBeforeACheckpointRests) {
   expect_sync_between("checkpoint_step.writes_new_blocks", "sweep.rests", 300);
+}
+
+TEST(Visit, ThatOnlyReadsMakesNoSync) {
+  const TempDir dir;
+  const auto visit = [&] {
+    put_rows(Database::open(dir.file()), "t", {{"key", "value"}});
+    const platform::File main = platform::File::open(dir.file(), platform::Access::read).value();
+    // A closer that loses its core four times does not sign off, and some file systems take no label.
+    if (!is_signed_off(main)) return;
+    std::atomic<int> syncs = 0;
+    calls.on_sync = [&](int /*descriptor*/) { ++syncs; };
+    EXPECT_EQ(contents_of(dir.file(), {})["t"].size(), 1U);
+    EXPECT_EQ(syncs, 0);
+  };
+  EXPECT_TRUE(Child(visit).succeeds());
 }
 
 TEST(Growth, OfTheHeadroomIsSyncedBeforeTheLastCloseReturns) {

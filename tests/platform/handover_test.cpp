@@ -367,9 +367,10 @@ TEST_F(Handing, ASessionThatAReaderFeignsIsNotJoined) {
        {platform::ByteRange{uint64_t{1} << 61, 1}, {first_byte + 1, 1}, {Door::proof_bytes.end(), 0}})
     ASSERT_TRUE(main.try_lock(bytes.offset, bytes.size, platform::LockKind::shared));
   const File for_the_name = File::open(main.path(), Access::write).value();  // a reader would just bind it
+  const platform::Tripwire tripwire(main);
   Door feigned(for_the_name, door_path(main.path()));
   ASSERT_TRUE(feigned.make_socket(memory));
-  feigned.answer(memory);
+  feigned.answer(memory, tripwire);
   EXPECT_THAT([&] { open_briefly(); }, FailsWith(Errc::busy));
 }
 
@@ -411,7 +412,9 @@ class HandingInACrowd : public Handing {
   }
   bool has_holder() const {
     const auto any = [](auto /*holder*/) { return true; };
-    return Handover(File::open(path_, Access::read).value(), false).find_holder(any).has_value();
+    return Handover(File::open(path_, Access::read).value(), std::nullopt, false)
+        .find_holder(any)
+        .has_value();
   }
   static int count_locks(const std::string& path) {
     const File file = File::open(path, Access::read).value();

@@ -259,8 +259,9 @@ TEST_F(HostProgram, ACommitThatSharesAFlushMakesNoSystemCallAndALoneOneFew) {
   const Numbers names = {SYS_statx, SYS_statx};  // only after a pause, which tracing may make
   const Numbers write = {SYS_prlimit64, SYS_statx, SYS_pwrite64};  // of one copy of the log, with its guards
   const Numbers look = {SYS_statx,     SYS_pread64,  SYS_pread64,  // the log is whole
-                        SYS_pread64,   SYS_pread64,  SYS_statx,    // the main file is still the session's own
-                        SYS_fgetxattr, SYS_fgetxattr};             // their access lists
+                        SYS_futex,     SYS_pread64,  SYS_pread64,
+                        SYS_statx,                             // the main file is still the session's own
+                        SYS_fgetxattr, SYS_fgetxattr};         // their access lists
   const Numbers sync = {SYS_rt_sigaction, SYS_rt_sigprocmask,  // the note can be stored through its mapping
                         SYS_fcntl, SYS_fdatasync};
   // The look comes before a quick sync, after a slow one, and both before and after one that was expected to be quick.

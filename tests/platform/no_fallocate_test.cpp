@@ -4,6 +4,10 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <csignal>
+
+#include "base/hooks.h"
+#include "files/file_header.h"
 #include "operations/fixture.h"
 #include "platform/file.h"
 
@@ -25,12 +29,12 @@ namespace {
 
 constexpr uint64_t range_bytes = 256 << 10;
 
-void on_small_disk(const std::function<void(const platform::File&)>& body) {
+void on_small_disk(const std::function<void(const platform::File&)>& body, const char* size = "size=1m") {
   if (!may_mount()) GTEST_SKIP() << "mounts are not permitted here";
   const TempDir dir;
   EXPECT_TRUE(Child([&] {
                 enter_private_mounts();
-                ASSERT_EQ(mount("none", dir.path().c_str(), "tmpfs", 0, "size=1m"), 0);
+                ASSERT_EQ(mount("none", dir.path().c_str(), "tmpfs", 0, size), 0);
                 only_punches = true;
                 body(platform::File::open(dir.file(), platform::Access::create).value());
               }).succeeds());
@@ -42,6 +46,30 @@ TEST(WithoutFallocate, NoHoleIsPunched) {
     EXPECT_FALSE(succeeds([&] { file.discard(0, range_bytes); }));
     EXPECT_EQ(file.status().allocated, range_bytes);
   });
+}
+
+// The log of the first commit needs the headroom, so the file is shortened while it is still marked closed.
+TEST(WithoutFallocate, AFileThatHasLentItsHeadroomIsNotTakenForAnUnfinishedCopy) {
+  const auto shorten_and_crash = [](const platform::File& file) {
+    const std::string path = file.path().text();
+    const Rows rows = numbered_rows(10, 100);
+    put_rows(Database::open(path), "t", rows);
+    const uint64_t size = file.status().size;
+    Child session([&] {
+      instrumented::on_step([&](std::string_view step) {
+        if (step == "compact.gave_back" && fs::file_size(path) < size) raise(SIGKILL);
+      });
+      const Database database = Database::open(path);
+      const platform::File filler = platform::File::open(path + "-filler", platform::Access::create).value();
+      filler.allocate(0, filler.disk_room());
+      put_rows(database, "t", numbered_rows(10, 100, 2));
+    });
+    ASSERT_TRUE(session.is_killed());
+    ASSERT_FALSE(read_file_header(file).value().needs_log());
+    fs::remove(path + "-filler");
+    EXPECT_TRUE(contents_of(path, {})["t"] == rows);
+  };
+  on_small_disk(shorten_and_crash, "size=64m");
 }
 
 TEST(WithoutFallocate, HolesGetTheirSpaceAndBytesAreKept) {

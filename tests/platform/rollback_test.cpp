@@ -2,16 +2,20 @@
 // are put back under it.
 #include <set>
 
+#include "api/state.h"
+#include "history/tokens.h"
 #include "operations/fixture.h"
 #include "platform/calls.h"
 #include "platform/vm_generation.h"
+#include "tree/nonces.h"
+#include "tree/space.h"
 
 namespace wharf::test {
 namespace {
 
 class Rollback : public testing::Test {
  protected:
-  ~Rollback() override { calls.date_shift = 0; }
+  ~Rollback() override { calls.date_shift = calls.frozen_uptime = 0; }
 
   Database open() const { return Database::open(path_, tiny_options()); }
   static Ticket commit(Database database, const std::string& key) {
@@ -19,14 +23,32 @@ class Rollback : public testing::Test {
         [&](Transaction& change) { change.put(change.create_table("t"), key, "v"); });
   }
   static uint64_t tag_of_commit(Database database) {
-    return database.point_of(commit(database, "any")).epoch;
+    return database.point_of(commit(database, "any")).epoch >> tree::nonce_bits;
   }
 
   const TempDir dir_;
   const std::string path_ = dir_.file();
 };
 
-TEST_F(Rollback, NothingOfTheUndoneTimeIsConfirmedOnceTheClockHasBeenSet) {
+struct Clocks {
+  const char* name;
+  int date_step;  // at the restore. With 0 there is no sign at all
+  bool stand_still;
+
+  friend void PrintTo(const Clocks& clocks, std::ostream* out) { *out << clocks.name; }
+};
+
+class RollbackWithClocks : public Rollback, public testing::WithParamInterface<Clocks> {};
+INSTANTIATE_TEST_SUITE_P(, RollbackWithClocks,
+                         testing::Values(Clocks{"Set", 3600, false}, Clocks{"Running", 0, false},
+                                         Clocks{"Frozen", 0, true}),
+                         testing::PrintToStringParamName());
+
+TEST_P(RollbackWithClocks, NothingOfTheUndoneTimeIsConfirmed) {
+  if (GetParam().stand_still) {
+    calls.frozen_date = time(nullptr);
+    calls.frozen_uptime = platform::uptime() / platform::second;
+  }
   Child program([&] {
     Database database = open();
     database.table("t");
@@ -49,18 +71,112 @@ TEST_F(Rollback, NothingOfTheUndoneTimeIsConfirmedOnceTheClockHasBeenSet) {
   const uint64_t since = backup(before, elsewhere.file("full"), {.pace = full_speed}).next_since;
   before.close();
   for (const auto& [file, bytes] : image) overwrite(file, 0, bytes);
-  calls.date_shift = 3600;
+  calls.date_shift = GetParam().date_step;
 
   Database after = open();
   const Ticket other = commit(after, "other");
   ASSERT_EQ(after.point_of(other).number, undone_point.number);
-  after.wait(commit(after, "later"));
+  const Ticket later = commit(after, "later");
+  after.wait(later);
   ASSERT_FALSE(contents_of(after.snapshot())["t"].contains("undone"));
-  EXPECT_THAT([&] { after.wait({undone.token}); }, FailsWith(Errc::outcome_unknown, "not recovered"));
-  EXPECT_FALSE(after.holds(undone_point));
-  EXPECT_THAT([&] { backup(after, elsewhere.file("next"), {.since = since}); },
-              FailsWith(Errc::invalid_argument, "older copy"));
-  for (const Ticket ticket : {kept, other}) EXPECT_TRUE(after.poll({ticket.token}));
+  // A token has only a part of the nonce, which may be the same by chance.
+  const auto differs_in = [&](int bits) {
+    const uint64_t tag = Database::State::engine_behind(after).handle().log().region()->history.epoch.load();
+    const auto part = [&](Point point) {
+      return part_of_nonce(static_cast<tree::Nonce>(point.epoch ^ tag), bits);
+    };
+    return GetParam().date_step != 0 ||
+           std::ranges::none_of(std::array{kept, other, later}, [&](Ticket ticket) {
+             return part(after.point_of(ticket)) == part(undone_point);
+           });
+  };
+  const bool tickets_differ = differs_in(16), backups_differ = differs_in(10);
+  const auto expect_undone = [&](Database& database) {
+    if (tickets_differ) {
+      EXPECT_THAT([&] { database.wait({undone.token}); }, FailsWith(Errc::outcome_unknown, "not recovered"));
+    }
+    EXPECT_FALSE(database.holds(undone_point));
+    for (const Ticket ticket : {kept, other}) EXPECT_TRUE(database.poll({ticket.token}));
+  };
+  const auto expect_no_increment = [&] {
+    if (!backups_differ) return;
+    EXPECT_THAT([&] { backup(after, elsewhere.file("next"), {.since = since}); },
+                FailsWith(Errc::invalid_argument, "older copy"));
+  };
+  expect_undone(after);
+  expect_no_increment();
+
+  after.close();
+  program.kill();
+  after = open();
+  expect_undone(after);
+  expect_no_increment();
+  backup(after, elsewhere.file("new"), {.pace = full_speed});
+  restore({elsewhere.file("new")}, elsewhere.file("restored"));
+  Database restored = Database::open(elsewhere.file("restored"));
+  expect_undone(restored);
+  EXPECT_EQ(restored.snapshot().point(), after.snapshot().point());
+}
+
+TEST_F(Rollback, OldNoncesAreForgottenAndTheirNamesStayGood) {
+  Database database = open();
+  const TempDir elsewhere;
+  const Ticket first = commit(database, "key");
+  database.wait(first);
+  const Point point = database.point_of(first);
+  const uint64_t since = backup(database, elsewhere.file("full"), {.pace = full_speed}).next_since;
+  const Point other_nonce{point.epoch ^ 0x5a5a5a, point.number};
+  EXPECT_FALSE(database.holds(other_nonce));
+  const auto pages_after_more = [&] {
+    for (int count = 0; count < 1200; ++count) commit(database, "key");
+    database.checkpoint();
+    Handle& handle = Database::State::engine_behind(database).handle();
+    const Handle::LanePtr lane = handle.lane();
+    lane->pin(Start::durable);
+    EXPECT_EQ(tree::nonce_of(*lane, point.number), std::nullopt);
+    return tree::page_count(*lane);
+  };
+  const uint32_t pages = pages_after_more();
+  EXPECT_LE(pages_after_more(), pages + 4);
+  EXPECT_TRUE(database.poll({first.token}));
+  EXPECT_TRUE(database.holds(point));
+  backup(database, elsewhere.file("next"), {.since = since, .pace = full_speed});
+  EXPECT_NO_THROW(verify_backups({elsewhere.file("full"), elsewhere.file("next")}));
+}
+
+// Each commit appends to a page that it has not read, whoever made the last entry, and wherever that is by now.
+TEST_F(Rollback, EveryCommitOfSeveralHandlesKeepsItsOwnNonce) {
+  std::array handles{open(), open(), open()};
+  std::vector<std::pair<Ticket, Point>> names;
+  std::set<uint64_t> epochs;
+  for (uint64_t count = 0; count < 500; ++count) {
+    Database& database = handles.at(count / 2 % handles.size());
+    const Ticket ticket = commit(database, key_of(count));
+    if (count % 3 == 0) database.wait(ticket);
+    if (count % 97 == 0) database.checkpoint();
+    if (count % 7 != 0) continue;
+    names.emplace_back(ticket, database.point_of(ticket));
+    epochs.insert(names.back().second.epoch);
+  }
+  EXPECT_GE(epochs.size(), names.size() - 1);  // two may agree by chance
+  for (Database& database : handles) database.close();
+  Database database = open();
+  expect_sound(database);
+  for (const auto& [ticket, point] : names) {
+    EXPECT_EQ(database.point_of({ticket.token}), point);
+    EXPECT_FALSE(database.holds({point.epoch ^ 0x5a5a5a, point.number}));
+  }
+}
+
+TEST(Tokens, NameTheirCommitWhateverItsNumberAndNonce) {
+  constexpr uint64_t tag = 0xfedc'ba98'7654'3210;
+  for (int width = 0; width < 50; ++width) {
+    const CommitNumber commit = (CommitNumber{1} << width) + 1;
+    for (const tree::Nonce nonce : {0U, 1U, 0xffffU, 0xff'ffffU})
+      EXPECT_EQ(commit_in_token(token_of({tag, commit}, nonce), tag), commit);
+  }
+  EXPECT_EQ(token_of({tag, 7}, 0),
+            token_bit | (tag + 7) % token_ring << 1 | 1);  // as earlier releases made it
 }
 
 TEST_F(Rollback, AClockThatIsOnlySetLosesNoTicketAndNoBackup) {
@@ -72,7 +188,7 @@ TEST_F(Rollback, AClockThatIsOnlySetLosesNoTicketAndNoBackup) {
   for (uint64_t step = 0, since = 0; step < 6; ++step) {
     calls.date_shift = step % 2 == 0 ? 0 : -60;
     tickets.push_back(commit(database, key_of(step)));
-    tags.insert(database.point_of(tickets.back()).epoch);
+    tags.insert(database.point_of(tickets.back()).epoch >> tree::nonce_bits);
     if (step % 3 != 2) continue;
     database.wait(tickets.back());
     EXPECT_EQ(database.snapshot().point(), database.point_of(tickets.back()));

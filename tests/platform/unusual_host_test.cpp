@@ -10,6 +10,7 @@
 #include "operations/fixture.h"
 #include "platform/calls.h"
 #include "platform/instrumented/hooks.h"
+#include "platform/signed_off.h"
 #include "store/audit.h"
 
 namespace wharf::test {
@@ -284,14 +285,22 @@ bool is_on_ext4_with_no_journal(const std::string& path) {
 TEST_F(UnusualHost, OneSmallCommitSyncsNoReserveAndTakesOneSegment) {
   for (const char* value : {"1", "2"}) put_rows(Database::open(path_), "t", {{"key", value}});
   in_child([&] {
-    int syncs = 0;
-    calls.on_sync = [&, own = gettid()](int) {
-      if (gettid() == own) ++syncs;
+    // Opening syncs the main file only if it is not signed off.
+    ASSERT_FALSE(fs::exists(path_ + "-commits"));
+    const int at_open = is_signed_off(platform::File::open(path_, platform::Access::read).value()) ? 0 : 1;
+    int syncs = 0, main_syncs = 0, main_syncs_before_last = 0;
+    calls.on_sync = [&, own = gettid()](int descriptor) {
+      if (gettid() != own) return;
+      ++syncs;
+      main_syncs_before_last = main_syncs;
+      if (fs::equivalent("/proc/self/fd/" + std::to_string(descriptor), path_)) ++main_syncs;
     };
     const Database database = Database::open(path_);
+    EXPECT_EQ(main_syncs, at_open);
     put_rows(database, "t", {{"key", "3"}});
-    // The main file, the log's zeros and its header, the in-use mark, and the commit. With no journal, the log's extents too.
-    EXPECT_EQ(syncs, is_on_ext4_with_no_journal(path_) ? 6 : 5);
+    // The log's zeros and its header, the main file with its in-use mark, and the commit. With no journal, the log's extents too.
+    EXPECT_EQ(syncs, at_open + (is_on_ext4_with_no_journal(path_) ? 5 : 4));
+    EXPECT_EQ(main_syncs_before_last, at_open + 1);
     const uint64_t one_segment = segment_stride(Geometry().segment_bytes);
     EXPECT_LE(fs::file_size(path_ + "-commits"), one_segment);
     put_rows(database, "t", {{"key", "4"}});

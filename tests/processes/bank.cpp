@@ -50,15 +50,6 @@ Contents read_all(Snapshot& snapshot, Table table) {
   return contents;
 }
 
-std::optional<Errc> error_of(const std::function<void()>& body) {
-  try {
-    body();
-  } catch (const Error& error) {
-    return error.code();
-  }
-  return std::nullopt;
-}
-
 Bank::Bank() {
   options_.geometry = Geometry::tiny();
   options_.log_bytes_max = log_bytes_max;

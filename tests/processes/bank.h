@@ -11,6 +11,7 @@
 #include <map>
 
 #include "support/child.h"
+#include "support/error_of.h"
 #include "support/temp_dir.h"
 #include "wharf/wharf.h"
 
@@ -19,8 +20,6 @@ namespace wharf::test {
 using Contents = std::map<std::string, std::string>;
 
 Contents read_all(Snapshot& snapshot, Table table);
-// The code of the Error that `body` throws, if it throws one.
-std::optional<Errc> error_of(const std::function<void()>& body);
 
 class Bank : public testing::Test {
  protected:

@@ -1,4 +1,6 @@
 // Under heavy load one handle's background thread makes every flush. Nobody may depend on it.
+#include <sys/resource.h>
+
 #include "handle/handle.h"
 #include "platform/instrumented/hooks.h"
 #include "processes/bank.h"
@@ -31,6 +33,59 @@ TEST_P(FlushThread, ThatIsStoppedOrKilledInAFlushHoldsUpNobody) {
   const uint64_t before = audit(database.snapshot())[0];
   commit(database);
   EXPECT_GT(audit(database.snapshot())[0], before);
+}
+
+// Only the flush thread, and only while the cores stay taken.
+TEST_F(FlushThread, TakesPrecedenceBesideBusyPrograms) {
+  const int usual = getpriority(PRIO_PROCESS, 0);
+  bool may_take = false;
+  {
+    const platform::Thread trial([&] { may_take = platform::take_precedence(); });
+  }
+  if (!may_take || !Spinner::has_cores()) GTEST_SKIP() << "it lacks the privilege, or has too few cores";
+  EXPECT_TRUE(Child([&] {
+                std::atomic<bool> has_precedence = false;
+                instrumented::on_step([&](std::string_view step) {
+                  if (step == "flush.by_flush_thread" && getpriority(PRIO_PROCESS, 0) < usual)
+                    has_precedence = true;
+                });
+                const Handle handle(path_, options_);
+                FlushState& flush = handle.log().region()->flush;
+                const Deadline deadline(60 * platform::second);
+                for (Database database = open(); !has_precedence && !deadline.passed(); commit(database)) {
+                  flush.traffic.heavy.set(1);
+                  Spinner(flush.spin).note_cores_stay_taken(platform::now());
+                }
+                _exit(has_precedence && getpriority(PRIO_PROCESS, 0) == usual ? 0 : 1);
+              }).succeeds());
+}
+
+// Stands in for a waiter that took the turn while the flush thread waited for its core.
+TEST_F(FlushThread, ComesBackIfItWasDisplacedAndHasNoSuccessor) {
+  if (!Spinner::has_cores()) GTEST_SKIP() << "there is none for so few writers on so few cores";
+  const Handle handle(path_, options_);
+  FlushState& flush = handle.log().region()->flush;
+  const OwnSlot slot(handle.log().region()), rivals_slot(handle.log().region());
+  Flusher own(handle.log(), slot), rival(handle.log(), rivals_slot);
+  CorePin core_pin(handle.log().file());
+  const auto displace = [&] {
+    flush.traffic.heavy.set(1);
+    Spinner(flush.spin).note_cores_stay_taken(platform::now());
+    flush.has_flush_thread.set(0);
+    ASSERT_TRUE(rival.move_in());
+  };
+  int moves = 0;
+  ASSERT_TRUE(own.move_in());
+  instrumented::on_step([&](std::string_view step) { moves += step == "flush.flush_thread" ? 1 : 0; });
+  displace();
+  EXPECT_FALSE(own.reside(core_pin));
+  EXPECT_EQ(moves, 1);
+  rival.move_out();
+  own.reside(core_pin);
+  EXPECT_EQ(moves, 2);
+  instrumented::on_step({});
+  own.move_out();
+  core_pin.leave();
 }
 
 INSTANTIATE_TEST_SUITE_P(Signals, FlushThread, testing::Values(SIGSTOP, SIGKILL));

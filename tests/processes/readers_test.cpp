@@ -1,7 +1,9 @@
 // Snapshots that outlive many log resets.
 #include <filesystem>
 
+#include "base/scope_exit.h"
 #include "handle/handle.h"
+#include "platform/instrumented/hooks.h"
 #include "processes/bank.h"
 
 namespace wharf::test {
@@ -131,6 +133,9 @@ TEST_F(LongReader, ItsSpaceIsGivenBackAfterEveryoneIsKilled) {
 
 // Ten leak for each checkpoint, and each needs a version of every page.
 TEST_F(LongReader, ManyStayWithinTheCapAndTheNewestSurvives) {
+  // Which checkpoints expire every snapshot depends on the versions' sizes, and nonces add to those.
+  instrumented::always_choose("commit.no_nonce");
+  const ScopeExit restore([]() noexcept { instrumented::always_choose(nullptr); });
   options_.retained_bytes_max = 1 << 20;
   options_.log_bytes_max = options_.geometry.checkpoint_bytes = 64 << 20;
   Database database = open();

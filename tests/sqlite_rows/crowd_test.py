@@ -83,20 +83,25 @@ def write(path: Path, answers: Path) -> None:
             os.write(out, f"committed {token}\n".encode())
         except sqlite3.OperationalError as error:
             assert error.sqlite_errorname == "SQLITE_BUSY_SNAPSHOT", error
-            assert begin == "BEGIN" and task in (read_and_move, rota, queue), f"{begin} {task} was refused"
+            if one(db, "PRAGMA wharf_writers") == "default":
+                assert begin == "BEGIN" and task is not migrate, f"{begin} {task} was refused"
+            assert task is not None and task is not move, f"{task} was refused"
             os.write(out, f"refused {token}\n".encode())
 
 
 class Watcher:
     """Polls as programs do, with `id > last`, and checks what each snapshot shows."""
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, is_in_order: bool) -> None:
+        self.is_in_order = is_in_order
         self.db = connect(path, timeout=120)
         self.events = [0]
 
     def look(self, acknowledged: set[str]) -> None:
         with self.db as db:
             db.execute("BEGIN")
+            if not self.is_in_order:
+                self.events = [0]
             new = rows(db, "SELECT id FROM event WHERE id > ?", self.events[-1])
             self.events += [event for event, in new]
             assert one(db, "SELECT count(*) FROM event") == len(self.events) - 1, "polling missed a row"
@@ -115,11 +120,11 @@ def tokens(answers: Path, kind: str) -> set[str]:
     return {line.split()[1] for line in whole_lines if line.startswith(kind)}
 
 
-def main(commits: int, folder: Path) -> None:
+def main(commits: int, folder: Path, writers_setting: str) -> None:
     path, answers = folder / "test.db", folder / "answers.txt"
     answers.touch()
-    watcher = Watcher(path)
-    watcher.db.executescript(SCHEMA)
+    watcher = Watcher(path, writers_setting == "default")
+    watcher.db.executescript(f"PRAGMA wharf_writers={writers_setting}; {SCHEMA}")
 
     def start() -> subprocess.Popen[bytes]:
         return subprocess.Popen([sys.executable, __file__, "--write", path, answers])
@@ -162,5 +167,6 @@ def main(commits: int, folder: Path) -> None:
 if sys.argv[1:2] == ["--write"]:
     write(*map(Path, sys.argv[2:]))
 else:
-    with tempfile.TemporaryDirectory() as scratch:
-        main(int(sys.argv[1]) if sys.argv[1:] else 4000, Path(scratch))
+    for setting in "default", "many":
+        with tempfile.TemporaryDirectory() as scratch:
+            main(int(sys.argv[1]) if sys.argv[1:] else 4000, Path(scratch), setting)

@@ -2,30 +2,17 @@
 
 import os
 import sqlite3
-import subprocess
 import tarfile
 import unittest
 from pathlib import Path
 
-from support import LIBRARY, Case, has_rows, one, rows
+from support import LIBRARY, ON_SYSTEM_SQLITE, Case, has_rows, on_pages, one, rows, run
 
 HERE = Path(__file__).parent
-ON_SYSTEM_SQLITE = {name: value for name, value in os.environ.items() if name != "LD_LIBRARY_PATH"}
-
-
-def run(*command: object, env: dict[str, str] | None = None) -> str:
-    return subprocess.run(list(map(str, command)), env=env, check=True, capture_output=True, text=True).stdout
 
 
 def symbols(library: object) -> set[str]:
     return {line.split()[-1] for line in run("nm", "--dynamic", "--defined-only", library).splitlines()}
-
-
-def on_pages(path: Path, sql: str, check: bool = True) -> subprocess.CompletedProcess[str]:
-    """Through the system's SQLite and the VFS."""
-    command = ["sqlite3", "-bail", "-cmd", f".load {os.environ['WHARF_EXTENSION']}",
-               "-cmd", f".open file:{path}?vfs=wharf", ":memory:", sql]
-    return subprocess.run(command, env=ON_SYSTEM_SQLITE, check=check, capture_output=True, text=True)
 
 
 class Library(Case):
@@ -45,6 +32,7 @@ class Library(Case):
         self.assertIn("ENABLE_FTS5", theirs)
 
     def test_debians_programs_share_a_file_with_rows(self) -> None:
+        self.need_debians_release()  # the shell runs on no other
         run("sqlite3", self.path, "CREATE TABLE t(a); INSERT INTO t VALUES('shell')")
         run("ruby", "-rsqlite3", "-e",
             "SQLite3::Database.new(ARGV[0]).execute(\"INSERT INTO t VALUES('ruby')\")",
@@ -75,7 +63,7 @@ class Library(Case):
         with self.assertRaises(sqlite3.OperationalError):
             early.execute("CREATE TABLE u(a)")
         refused = on_pages(self.path, "SELECT * FROM sqlite_schema", check=False)
-        self.assertIn("was written by a later release", refused.stderr)
+        self.assertIn("keeps its SQL as rows", refused.stderr)
 
         early = self.connect("pages.db")
         on_pages(self.folder / "pages.db", "CREATE TABLE t(a)")

@@ -1,6 +1,10 @@
 """Whatever rows cannot do is refused with its cause and the way round it, and commits nothing."""
 
+import signal
 import sqlite3
+import subprocess
+import sys
+import time
 import unittest
 
 from support import Case, one, rows
@@ -17,12 +21,21 @@ class Limits(Case):
             self.assertEqual(rows(self.db, f"SELECT a FROM {name} ORDER BY a"), [("b",), ("a",)])
         self.assertEqual(rows(self.rival, "SELECT * FROM sqlite_schema WHERE type = 'index'"), [])
 
-    def test_a_refusal_half_way_through_a_statement_commits_nothing(self) -> None:
+    def test_a_table_that_could_take_no_row_is_not_made(self) -> None:
         self.db.create_collation("own", lambda left, right: 0)
-        self.db.executescript("""CREATE TABLE t(a); CREATE TABLE u(a COLLATE own UNIQUE ON CONFLICT IGNORE);
-            CREATE TRIGGER copy AFTER INSERT ON t BEGIN INSERT INTO u VALUES(new.a); END; BEGIN""")
+        for columns in ("(a COLLATE own UNIQUE)", "(a, PRIMARY KEY(a COLLATE own))",
+                        "(a INTEGER COLLATE own PRIMARY KEY) WITHOUT ROWID"):
+            self.fails("SQLITE_ERROR", self.db, f"CREATE TABLE t{columns}", "collation own.*vfs=wharf")
+            self.db.executescript(f"CREATE TEMP TABLE t{columns}; INSERT INTO t VALUES(1); DROP TABLE t")
+        self.assertEqual(rows(self.rival, "SELECT * FROM sqlite_schema"), [])
+
+    def test_a_refusal_half_way_through_a_statement_commits_nothing(self) -> None:
+        self.db.executescript("""CREATE TABLE t(a); CREATE TABLE u(a COLLATE RTRIM UNIQUE ON CONFLICT IGNORE);
+            CREATE TRIGGER copy AFTER INSERT ON t BEGIN INSERT INTO u VALUES(new.a); END""")
+        self.db.create_collation("RTRIM", lambda left, right: 0)
+        self.db.execute("BEGIN")
         for sql in "INSERT INTO t VALUES('a')", "COMMIT":
-            self.fails("SQLITE_ERROR", self.db, sql, "collation own")
+            self.fails("SQLITE_ERROR", self.db, sql, "collation RTRIM")
         self.db.rollback()
         self.assertEqual(rows(self.db, "SELECT * FROM t"), [])
 
@@ -40,13 +53,40 @@ class Limits(Case):
 
     def test_whatever_needs_pages_is_refused(self) -> None:
         self.db.execute("CREATE TABLE t(a)")
-        memory = sqlite3.connect(":memory:")
-        for source, target in (self.db, memory), (memory, self.db):
-            self.assertRaisesRegex(sqlite3.OperationalError, "VACUUM INTO", source.backup, target)
-        self.assertRaises(sqlite3.OperationalError, self.db.serialize)
+        memory = self.connect("memory", "mode=memory")
+        memory.executescript(f"CREATE TABLE m(a); ATTACH 'file:{self.path}?vfs=wharf-rows' AS other")
+        self.fails("SQLITE_ERROR", memory, "SELECT * FROM dbstat('other')", "has rows")
+        self.assertEqual(one(memory, "SELECT count(*) FROM dbstat"), 2)
         self.fails("SQLITE_ERROR", self.db, "SELECT * FROM dbstat", "has rows")
         self.fails("SQLITE_ERROR", self.db, "PRAGMA max_page_count=10", "quota")
         self.assertEqual(one(self.db, "SELECT name FROM sqlite_schema"), "t")
+
+    def test_a_huge_transaction_takes_the_turn_half_way(self) -> None:
+        """It then need not note its reads."""
+        self.db.executescript("""CREATE TABLE t(a UNIQUE); CREATE TABLE other(a); BEGIN;
+            WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 300000)
+            INSERT INTO t SELECT i FROM n""")
+        self.rival.execute("INSERT INTO other VALUES(1)")
+        self.db.execute("UPDATE t SET a = -a")
+        self.assertRaisesRegex(sqlite3.Error, "locked", self.rival.execute, "INSERT INTO other VALUES(2)")
+        self.db.commit()
+        self.assertEqual(rows(self.rival, "SELECT count(*), sum(a) FROM t"), [(300000, -45000150000)])
+        self.assertEqual(one(self.rival, "PRAGMA integrity_check"), "ok")
+
+    def test_a_large_commit_may_take_longer_than_the_busy_timeout(self) -> None:
+        self.db.execute("CREATE TABLE t(a)")
+        program = f"""import sqlite3; db = sqlite3.connect({str(self.path)!r}, timeout=0)
+db.execute("INSERT INTO t WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 1000) "
+           "SELECT zeroblob(100000) FROM n")
+print(flush=True); db.commit()"""
+        with subprocess.Popen([sys.executable, "-c", program], stdout=subprocess.PIPE) as writer:
+            assert writer.stdout is not None
+            writer.stdout.readline()
+            time.sleep(0.03)
+            writer.send_signal(signal.SIGSTOP)
+            time.sleep(1.2)
+            writer.send_signal(signal.SIGCONT)
+        self.assertEqual((writer.returncode, one(self.db, "SELECT count(*) FROM t")), (0, 1000))
 
     def test_the_usual_pragmas_are_answered_truly(self) -> None:
         self.db.executescript("PRAGMA auto_vacuum=FULL; PRAGMA synchronous=NORMAL; CREATE TABLE t(a); VACUUM")

@@ -2,6 +2,7 @@
 
 Usage: random_test.py [SEEDS [FIRST]]
 With odd seeds a rival commits in the middle of each statement, so that nearly every commit is replayed first.
+Half of each sort have `wharf_writers=many`.
 """
 
 import random
@@ -103,6 +104,8 @@ def compare(seed: int, path: Path) -> int:
     """Returns the count of replays."""
     ours, rival, theirs = connect(path), connect(path), sqlite3.connect(":memory:", isolation_level=None)
     assert has_rows(ours)
+    if seed % 4 >= 2:
+        ours.execute("PRAGMA wharf_writers=many")
 
     def interfere() -> None:
         """Every transaction reads the row that holds this number. A turn shuts the rival out."""

@@ -3,6 +3,7 @@
 import ctypes
 import os
 import sqlite3
+import subprocess
 import tempfile
 import unittest
 from collections.abc import Callable
@@ -10,6 +11,18 @@ from pathlib import Path
 from typing import Any
 
 LIBRARY = Path(os.environ["LD_LIBRARY_PATH"].split(":")[0]) / "libsqlite3.so.0"
+ON_SYSTEM_SQLITE = {name: value for name, value in os.environ.items() if name != "LD_LIBRARY_PATH"}
+
+
+def run(*command: object, env: dict[str, str] | None = None) -> str:
+    return subprocess.run(list(map(str, command)), env=env, check=True, capture_output=True, text=True).stdout
+
+
+def on_pages(path: Path, sql: str, check: bool = True) -> subprocess.CompletedProcess[str]:
+    """Through the system's SQLite and the VFS."""
+    command = ["sqlite3", "-bail", "-cmd", f".load {os.environ['WHARF_EXTENSION']}",
+               "-cmd", f".open file:{path}?vfs=wharf", ":memory:", sql]
+    return subprocess.run(command, env=ON_SYSTEM_SQLITE, check=check, capture_output=True, text=True)
 
 
 def connect(path: Path | str, timeout: float = 0, query: str = "") -> sqlite3.Connection:

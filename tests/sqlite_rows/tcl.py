@@ -1,6 +1,7 @@
 """Runs SQLite's own TCL tests on rows. Usage: tcl.py TESTFIXTURE SQLITE_TREE [SHARE SHARES]
 
-tcl-files.txt names the files. tcl-failures.txt has the checks that must fail, under their reasons.
+It runs all files but those of tcl-skipped.txt.
+tcl-failures.txt has the checks that must fail, under their reasons.
 """
 
 import fnmatch
@@ -20,7 +21,7 @@ def words_of(name: str) -> list[str]:
 def failures_in(fixture: str, script: Path) -> tuple[int, set[str]]:
     """Gives the count of its checks, and the names of those that failed."""
     with tempfile.TemporaryDirectory() as folder:
-        output = subprocess.run([fixture, script], cwd=folder, capture_output=True).stdout
+        output = subprocess.run([fixture, script], cwd=folder, input=b"", capture_output=True).stdout
     text = output.decode(errors="replace")
     summary = re.search(r"errors out of (\d+) tests", text)
     if summary is None:
@@ -29,7 +30,9 @@ def failures_in(fixture: str, script: Path) -> tuple[int, set[str]]:
 
 
 def main(fixture: str, tree: str, share: str = "0", shares: str = "1") -> None:
-    files, expected = words_of("tcl-files.txt")[int(share)::int(shares)], words_of("tcl-failures.txt")
+    names = {path.stem for path in (Path(tree) / "test").glob("*.test")}
+    names = names.difference(*(fnmatch.filter(names, pattern) for pattern in words_of("tcl-skipped.txt")))
+    files, expected = sorted(names)[int(share)::int(shares)], words_of("tcl-failures.txt")
     checks, surprises = 0, []
     for name in files:
         count, failed = failures_in(fixture, Path(tree) / "test" / f"{name}.test")

@@ -6,7 +6,9 @@
 #include <set>
 
 #include "api/fixture.h"
+#include "base/scope_exit.h"
 #include "files/file_header.h"
+#include "platform/instrumented/hooks.h"
 #include "store/root.h"
 #include "support/random.h"
 #include "wharf/operations.h"
@@ -71,6 +73,9 @@ TEST_F(Store, RowsSurviveMergesRewritesAndReopening) {
 }
 
 TEST_F(Store, ALongLastCheckpointRewritesNoGroupThatHasSmallChanges) {
+  // Commits each draw a nonce, and together those are no small change to their page.
+  instrumented::always_choose("commit.no_nonce");
+  const ScopeExit restore([]() noexcept { instrumented::always_choose(nullptr); });
   options_.geometry.checkpoint_bytes = 16 << 20;
   reopen();
   Rows model = numbered_rows(20'000, 40);

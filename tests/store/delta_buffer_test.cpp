@@ -33,13 +33,19 @@ class DeltaBuffersInUse : public Api {
   }
 
   void change_and_checkpoint(int count) {
+    change_rows(count);
+    db().checkpoint();
+  }
+
+  void change_rows(int count) {
+    Ticket last;
     for (int change = 0; change < count; ++change) {
       const std::string key = key_of(random_.below(row_count));
       model_[key].replace(40, 8, patterned(8, random_.next()));
-      std::ignore =
+      last =
           db().update_deferred([&](Transaction& transaction) { transaction.put(table_, key, model_[key]); });
     }
-    db().checkpoint();
+    db().wait(last);
   }
 
   // These two look at a copy of the file as a close leaves it.
@@ -93,9 +99,15 @@ uint64_t bytes_written_by_thread() {
 TEST_F(DeltaBuffersInUse, ScatteredChangesCostLessThanABlockEach) {
   constexpr int sweeps = 10;
   constexpr int changes = 100;
-  const uint64_t before = bytes_written_by_thread();
-  for (int sweep = 0; sweep < sweeps; ++sweep) change_and_checkpoint(changes);
-  EXPECT_LT(bytes_written_by_thread() - before, sweeps * changes * grid_.page_bytes * 3 / 2);  // with the log
+  uint64_t written = 0;
+  for (int sweep = 0; sweep < sweeps; ++sweep) {
+    change_rows(changes);  // which thread writes how much of the log depends on timing
+    const uint64_t before = bytes_written_by_thread();
+    db().checkpoint();
+    written += bytes_written_by_thread() - before;
+  }
+  EXPECT_GT(written, 0U);
+  EXPECT_LT(written, sweeps * changes * grid_.page_bytes * 5 / 4);  // with their own records in the log
   EXPECT_TRUE(rows() == model_);
 }
 
@@ -125,7 +137,8 @@ TEST_F(DeltaBuffersInUse, CompactionEmptiesThemOfChanges) {
   EXPECT_EQ(newest_change(), 0);
   change_and_checkpoint(40);
   EXPECT_GT(newest_change(), 0);
-  EXPECT_EQ(root_of(open_file(closed_copy())).features, delta_buffers_feature | mirror_serials_feature);
+  EXPECT_EQ(root_of(open_file(closed_copy())).features,
+            delta_buffers_feature | mirror_serials_feature | nonces_feature);
   compact(db(), {.pace = {.bytes_per_second = 0}});
   EXPECT_EQ(newest_change(), 0);
   EXPECT_TRUE(rows() == model_);
@@ -146,7 +159,7 @@ TEST_F(DeltaBuffersInUse, DamageToOneCopyLosesNothingAndIsReported) {
   for (const int count : {100, 60}) change_and_checkpoint(count);
   const std::string name = closed_copy();
   const std::vector<Copies> blocks = delta_buffer_blocks(name);
-  ASSERT_EQ(blocks.size(), 3);
+  ASSERT_GE(blocks.size(), 3);  // a checkpoint that is slow takes more steps, and each writes a delta run
   zero(name, blocks[0].first);
   zero(name, blocks[1].first);
   zero(name, blocks[2].second);

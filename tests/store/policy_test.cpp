@@ -73,6 +73,13 @@ TEST(Pace, ASweepEndsThoughCommitsHaveStopped) {
   EXPECT_TRUE(pace(load).write);
 }
 
+TEST(Pace, ASlightDelayIsNoOverloadButAFullLogIs) {
+  uint64_t ahead = 0;
+  while (pace(sweeping(ahead, 0)).delay < platform::millisecond) ahead += mib;
+  EXPECT_FALSE(is_overloaded(pace(sweeping(ahead, 0))));
+  EXPECT_TRUE(is_overloaded(pace(sweeping(cap - window, 0))));
+}
+
 TEST(Pace, FallingBehindNeverShortensADelayOrLengthensPatience) {
   for (const double swept : {0.0, 0.3, 1.0}) {
     Pacing last = pace(sweeping(0, swept));

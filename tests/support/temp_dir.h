@@ -1,5 +1,7 @@
 #pragma once
 
+#include <unistd.h>
+
 #include <cstdlib>
 #include <filesystem>
 #include <stdexcept>
@@ -10,7 +12,9 @@ namespace wharf::test {
 // A new directory that is removed, with its contents, when this object is destroyed.
 class TempDir {
  public:
-  TempDir() : path_(std::filesystem::temp_directory_path() / "wharf-test-XXXXXX") {
+  // A quorum's notes outlast its folder and refuse a later database there. mkdtemp's names alone repeat too soon.
+  TempDir()
+      : path_(std::filesystem::temp_directory_path() / ("wharf-" + std::to_string(getpid()) + "-XXXXXX")) {
     if (mkdtemp(path_.data()) == nullptr) throw std::runtime_error("cannot create " + path_);
   }
   TempDir(const TempDir&) = delete;

@@ -67,7 +67,8 @@ TEST(LargeValue, StaysNearlyConsecutiveAsValuesOfManySizesTurnOver) {
   OneTable table(1024);
   Random random(1);
   for (int change = 0; change < 1500; ++change) {
-    table.put(number_key(random.below(150)), std::string(2000 + random.below(100'000), 'v'));
+    const std::string value(2000 + random.below(100'000), 'v');  // drawn first, on any processor
+    table.put(number_key(random.below(150)), value);
   }
   uint64_t runs = 0;
   Cursor cursor(table.pages, table.record.root);

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "memory_pages.h"
+#include "support/error_of.h"
 #include "support/random.h"
 #include "tree/catalog.h"
 #include "tree/check.h"
@@ -19,6 +20,7 @@ namespace wharf::tree {
 
 using Rows = std::map<std::string, std::string>;
 
+using test::error_of;
 using test::Random;
 
 inline std::string number_key(uint64_t number) {
@@ -29,17 +31,6 @@ inline std::string number_key(uint64_t number) {
 inline std::string container_key(uint64_t number) {
   const std::string digits = std::to_string(number);
   return "CNTR" + std::string(12 - digits.size(), '0') + digits;
-}
-
-// The code of the Error that `action` throws.
-template <class Action>
-std::optional<Errc> error_of(const Action& action) {
-  try {
-    action();
-  } catch (const Error& error) {
-    return error.code();
-  }
-  return std::nullopt;
 }
 
 inline CheckReport expect_sound(PageReader& pages) {

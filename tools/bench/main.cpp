@@ -1,6 +1,7 @@
 // wharf-bench: the command line. docs/reference/benchmarks.md explains the workloads and their figures.
 #include <CLI/CLI.hpp>
 
+#include "engines/sql/alone.h"
 #include "gateway/record.h"
 #include "gateway/run.h"
 #include "harness/syncs.h"
@@ -53,9 +54,12 @@ class Program {
         ->check(CLI::IsMember(engines));
     command
         ->add_option("--tune", settings_.store.tuning,
-                     "A peer's setting: mutex, mmap (sqlite); late-sync (bdb)")
+                     "An engine's setting: orm, rowids, immediate, many (in SQL); mutex, mmap (sqlite); "
+                     "late-sync (bdb)")
         ->take_all()
-        ->check(CLI::IsMember({"mutex", "mmap", "late-sync"}));
+        ->check(CLI::IsMember({"orm", "rowids", "immediate", "many", "mutex", "mmap", "late-sync"}));
+    command->add_option("--postgres", settings_.store.server,
+                        "The connection string of a server, for that engine");
     command->add_option("--sync-ms", sync_ms_, "Slow every sync to this long")->check(CLI::Range(0.0, 1e4));
     command->add_option("--seed", settings_.seed, "Seed for keys, arrivals and faults");
     command->add_flag("--json", json_, "Print the figures as one line of JSON");
@@ -88,14 +92,29 @@ class Program {
           !settings_.situations.empty() && app_.get_subcommand("gateway")->count("--seconds") == 0;
       if (settings_.memory_gb > 0)
         settings_.store.cache_bytes = static_cast<size_t>(settings_.memory_gb * 1e9 / 4);
+      if (settings_.host >= settings_.hosts) throw std::runtime_error("--host must be less than --hosts");
+      settings_.seed += settings_.host;
       if (open_ended) settings_.seconds = seconds_max;
       return gateway::run_gateway(settings_);
     });
     add_processes(command, 2);
     add_seconds(command, 70);
     const CLI::Range day(0.0, seconds_max);
-    command->add_option("--rate", settings_.rate, "Arrivals a second, in all; 0 saturates")
-        ->check(CLI::Range(0.0, 1e7));
+    CLI::Option* rate =
+        command->add_option("--rate", settings_.rate, "Arrivals a second, in all; 0 saturates")
+            ->check(CLI::Range(0.0, 1e7));
+    CLI::Option* surge_rate =
+        command->add_option("--surge-rate", settings_.surge_rate, "Arrivals a second during a surge")
+            ->check(CLI::Range(1.0, 1e7))
+            ->needs(rate);
+    command->add_option("--surge-at", settings_.surges_at, "The seconds at which surges begin")
+        ->take_all()
+        ->check(day)
+        ->needs(surge_rate);
+    command->add_option("--surge-seconds", settings_.surge_seconds, "How long each lasts")->check(day);
+    command->add_option("--hosts", settings_.hosts, "Machines that each run this command on one shared store")
+        ->check(CLI::Range(1, 1000));
+    command->add_option("--host", settings_.host, "Which of them this is, from 0");
     command
         ->add_option("--report-seconds", settings_.report_seconds,
                      "Life of a report's snapshot; 0 for no report")
@@ -159,6 +178,11 @@ class Program {
         add("idle", "The cost of open handles that do nothing", [this] { return measure_idle(settings_); });
     add_processes(idle, 1);
     add_seconds(idle, 10);
+#ifdef BENCH_ROWS
+    add_seconds(add("sql-alone", "One connection's SQL on rows and on SQLite's own file, in turn",
+                    [this] { return sql::measure_alone(settings_); }),
+                10);
+#endif
   }
 
   void add_shapes() {

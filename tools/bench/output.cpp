@@ -44,9 +44,10 @@ void print_load_and_cost(const Json& figures) {
   print_line(figures, "Arrivals",
              "{offered} offered, {committed} committed, {dropped} dropped, {left_out} left out, "
              "{unserved} unserved at the end");
-  print_line(figures, "Workers",
-             "{fewest_commits} to {most_commits} commits each, {retries} retries; at most "
-             "{worker_private_mb} MB private and {worker_page_tables_mb} MB of page tables");
+  print_line(
+      figures, "Workers",
+      "{fewest_commits} to {most_commits} commits each, {retries} retries, {refusals} refusals; at most "
+      "{worker_private_mb} MB private and {worker_page_tables_mb} MB of page tables");
   print_line(figures, "Log",
              "{log_resets} resets, peak {log_peak_mb} MB; all side files peak {side_peak_mb} MB");
   print_line(figures, "Takeovers",

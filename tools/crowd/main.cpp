@@ -3,12 +3,15 @@
 #include <sys/stat.h>
 
 #include <CLI/CLI.hpp>
-#include <fstream>
 #include <list>
 
+#include "cpu_time.h"
 #include "harness/clock.h"
 #include "harness/failure.h"
 #include "harness/shared_memory.h"
+#include "herd.h"
+#include "overload.h"
+#include "room.h"
 #include "support/process.h"
 #include "support/temp_dir.h"
 #include "wharf/wharf.h"
@@ -27,28 +30,13 @@ struct Settings {
   std::string path;     // of the database that the idle processes open
   std::string command;  // to run beside them
   int visitors = 1;
+  int herd = 200, rounds = 5;
   int databases = 1000;
+  Overload overload;
 };
 
 double ms_since(uint64_t start_ns) {
   return static_cast<double>(now_ns() - start_ns) / millisecond_ns;
-}
-
-int64_t number_after(const std::string& path, const std::string& label) {
-  std::ifstream file(path);
-  for (std::string line; std::getline(file, line);) {
-    if (const size_t at = line.find(label); at != std::string::npos)
-      return std::stoll(line.substr(at + label.size()));
-  }
-  throw std::runtime_error(path + " does not say " + label);
-}
-
-// A crowd that used up the process ids would stop every other program.
-void check_room_for(int processes) {
-  constexpr int64_t threads_each = 3, left_to_others = 4000;
-  const int64_t free_ids = number_after("/proc/sys/kernel/pid_max", "") - number_after("/proc/loadavg", "/");
-  if (processes * threads_each + left_to_others > free_ids)
-    throw std::runtime_error(fmt::format("only {} process ids are free; ask for fewer processes", free_ids));
 }
 
 void put(Database& database, const std::string& key) {
@@ -89,13 +77,7 @@ class IdleCrowd {
     }
   }
 
-  uint64_t cpu_ns() const {
-    uint64_t sum = 0;
-    for (const Process& member : members_) {
-      if (clockid_t clock{}; clock_getcpuclockid(member.id(), &clock) == 0) sum += now_ns(clock);
-    }
-    return sum;
-  }
+  uint64_t cpu_ns() const { return bench::cpu_ns(members_); }
 
  private:
   std::string path_;
@@ -234,7 +216,7 @@ int run(int count, char** words) {
   Settings settings;
   CLI::App app("Measures many processes, short-lived programs and many databases, in a folder under TMPDIR.");
   app.option_defaults()->always_capture_default();
-  app.require_subcommand(1, 3);
+  app.require_subcommand(1, 5);
   app.add_option("--seconds", settings.seconds, "Of each timed part")->check(CLI::PositiveNumber);
   CLI::App* const idle =
       app.add_subcommand("idle", "Opens beside processes that only keep the database open");
@@ -245,14 +227,28 @@ int run(int count, char** words) {
   CLI::App* const visits =
       app.add_subcommand("visits", "Opens, commits once and closes, as SQLite does next");
   visits->add_option("--processes", settings.visitors)->check(CLI::PositiveNumber);
+  CLI::App* const herd = app.add_subcommand(
+      "herd", "Starts many such programs at once, with kills and pauses, as with LMDB next");
+  herd->add_option("--processes", settings.herd)->check(CLI::PositiveNumber);
+  herd->add_option("--rounds", settings.rounds)->check(CLI::PositiveNumber);
   CLI::App* const tenants = app.add_subcommand("tenants", "Keeps many databases of one row open");
   tenants->add_option("--databases", settings.databases)->check(CLI::PositiveNumber);
+  CLI::App* const overload =
+      app.add_subcommand("overload", "Offers twice the saturated rate for a while, and then a quarter of it");
+  overload->add_option("--processes", settings.overload.processes)->check(CLI::PositiveNumber);
+  overload->add_option("--rows", settings.overload.rows)->check(CLI::PositiveNumber);
+  overload->add_option("--bytes", settings.overload.row_bytes, "Of each row")->check(CLI::PositiveNumber);
+  overload->add_option("--puts", settings.overload.puts, "In each commit")->check(CLI::PositiveNumber);
+  overload->add_flag("--exclusive", settings.overload.exclusive, "Use exclusive transactions");
+  overload->add_flag("--only-saturate", settings.overload.only_saturates, "Stop after the saturated part");
   CLI11_PARSE(app, count, words);
 
   const wharf::test::TempDir directory;
   if (*idle) run_idle(settings, settings.path.empty() ? directory.file("idle") : settings.path);
   if (*visits) run_visits(settings, directory.file("visits"));
+  if (*herd) run_herd(settings.herd, settings.rounds, directory.file("herd"));
   if (*tenants) run_tenants(settings, directory.file("tenants"));
+  if (*overload) run_overload(settings.overload, settings.seconds, directory.file("overload"));
   return 0;
 }
 

@@ -34,11 +34,9 @@ int run_in_child(Target target, const Samples& samples, uint64_t seed) {
 
 int main(int argument_count, char** arguments) {
   using namespace wharf::fuzz;
-  const std::map<std::string, Target> targets{{"page", fuzz_page},
-                                              {"root", fuzz_root},
-                                              {"log", fuzz_log},
-                                              {"backup", fuzz_backup},
-                                              {"dump", fuzz_dump}};
+  const std::map<std::string, Target> targets{{"page", fuzz_page},       {"root", fuzz_root},
+                                              {"log", fuzz_log},         {"backup", fuzz_backup},
+                                              {"request", fuzz_request}, {"dump", fuzz_dump}};
   std::string name;
   uint64_t first = 1;
   uint64_t count = 1000;

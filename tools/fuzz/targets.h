@@ -25,6 +25,7 @@ bool fuzz_page(const Samples& samples, Mutator& mutator, const std::string& fold
 bool fuzz_root(const Samples& samples, Mutator& mutator, const std::string& folder);
 bool fuzz_log(const Samples& samples, Mutator& mutator, const std::string& folder);
 bool fuzz_backup(const Samples& samples, Mutator& mutator, const std::string& folder);
+bool fuzz_request(const Samples& samples, Mutator& mutator, const std::string& folder);
 bool fuzz_dump(const Samples& samples, Mutator& mutator, const std::string& folder);
 
 }  // namespace wharf::fuzz

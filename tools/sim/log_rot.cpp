@@ -16,12 +16,16 @@ std::vector<StoredFile*> LogRot::logs() const {
 }
 
 void LogRot::at_named_step(std::string_view name) {
+  if (world_.plan.ruins_last_flush && name == "flush.before_sync") {
+    for (const StoredFile* log : logs()) last_flush_ = log->dirty_sectors();
+  }
+  if (name == "recovery.begins") last_flush_.clear();
   if (world_.plan.rot_one_in == 0) return;
   const bool is_ours = world_.scheduler.process().opening;  // standbys and upgrades have recoveries too
   if (is_ours && name == (copy_ == 0 ? "recovery.lacks_second_copy" : "recovery.lacks_first_copy"))
     is_only_copy_ = true;
   if (is_ours && (name == "recovery.mended" || name == "recovery.tail_was_noted")) is_only_copy_ = false;
-  if (is_ours && name == "recovery.begins") may_have_hidden_damage_ = false;
+  if (is_ours && name == "open.first") may_have_hidden_damage_ = false;
   if (is_only_copy_) return;
   const auto may_be_between_copies = [](const Process& process) { return process.alive && process.looks_on; };
   const bool changes_copy = is_ours && name == "recovery.mended" && !may_have_hidden_damage_ &&
@@ -49,12 +53,36 @@ void LogRot::rot(StoredFile& log) {
   }
 }
 
-void LogRot::before_power_cut() {
-  if (!world_.plan.garbles_in_flight) return;
+void LogRot::ruin_last_flush() {
+  const uint32_t segment_bytes = world_.plan.options.geometry.segment_bytes;
+  const uint64_t offset = last_flush_[random_.below(last_flush_.size())] * sector_bytes;
+  const uint64_t byte = random_.below(sector_bytes);
+  const bool is_slight = random_.one_in(2);
+  world_.count("fault.", "ruined_last_flush");
+  world_.trace("FAULT both copies of the sector at ", offset, " of the log go bad");
   for (StoredFile* log : logs()) {
-    for (const uint64_t sector : log->dirty_sectors()) {
+    for (const uint64_t at : {offset, other_copy(offset, segment_bytes)})
+      is_slight ? log->flip(at + byte) : log->garble(at / sector_bytes, random_);
+  }
+  has_rotted_ = is_ruined_ = true;
+}
+
+// New bytes that turned to garbage in both copies would be a ruined flush, so in one they are only lost.
+void LogRot::before_power_cut() {
+  if (!last_flush_.empty()) ruin_last_flush();
+  if (!world_.plan.garbles_in_flight) return;
+  const uint64_t copy_sectors = world_.plan.options.geometry.segment_bytes / sector_bytes;
+  for (StoredFile* log : logs()) {
+    const std::vector<uint64_t> in_flight = log->dirty_sectors();
+    std::set<uint64_t> fresh;  // of both copies
+    for (const uint64_t sector : in_flight) {
+      if (log->is_changing(sector) || all_zeros({log->data() + sector * sector_bytes, sector_bytes}))
+        fresh.insert({sector, sector ^ copy_sectors});
+    }
+    for (const uint64_t sector : in_flight) {
       world_.count("fault.", "garbled_in_flight");
-      log->garble(sector, random_);
+      const bool is_spared = fresh.contains(sector) && sector / copy_sectors % log_copies != copy_;
+      is_spared ? log->lose_change(sector) : log->garble(sector, random_);
       has_rotted_ = true;
     }
   }

@@ -1,7 +1,10 @@
 // Damage to the log that its two copies must make up for. No client may notice any of it.
 //
 // With Plan::rot_one_in, extents of one copy turn to garbage at any time. Once a recovery has mended the log, it is the other
-// copy's turn. With Plan::garbles_in_flight, a power cut garbles every sector of the log that was being written.
+// copy's turn. With Plan::garbles_in_flight, a power cut garbles every sector of the log that was being written, but
+// that in one copy those with new records or zeros stay old.
+//
+// With Plan::ruins_last_flush, a sector of the last flush goes bad in both copies at a power cut. The open may then be refused.
 #pragma once
 
 #include <string_view>
@@ -18,6 +21,7 @@ class LogRot {
 
   void at_named_step(std::string_view name);
   void before_power_cut();
+  bool is_ruined() const { return is_ruined_; }
   void check_repairs(uint64_t reported) const;  // a sound disk must not get the blame
 
   // Files that are put back bring their damage with them, so it must be that copy's turn again. The checks expect each recovery
@@ -32,10 +36,13 @@ class LogRot {
  private:
   std::vector<StoredFile*> logs() const;
   void rot(StoredFile& log);
+  void ruin_last_flush();
 
   World& world_;
   Random random_;
   uint32_t copy_;
+  std::vector<uint64_t> last_flush_;  // its sectors
+  bool is_ruined_ = false;
   bool has_rotted_ = false;
   bool awaits_mending_ = false;
   // The disk has failed to store the other for a recovery, and none has mended it since. Rot would make both bad.

@@ -58,6 +58,7 @@ enum class Action {
   follow_feed,
   tend_feed,
   visit_twin,
+  interact,
   archive,
   count
 };
@@ -120,6 +121,7 @@ struct Plan {
   Weights<Ending> endings;
   uint32_t copy_one_in = 0;           // rounds after which the files are copied, or a copy is put back
   uint32_t rollback_sign_one_in = 0;  // of the director's waits; see rollback_signs.h
+  bool checks_nonces = false;         // only where the disk always has room for them
 
   int tables = 1;
   Key keys = 32;
@@ -136,9 +138,10 @@ struct Plan {
   uint32_t favourite_one_in = 0;          // the share of names at which every few visits bring a fault
   std::vector<std::string_view> targets;  // names that start with one of these are favourites too
   uint32_t faults_max = 0;
-  uint32_t misread_one_in = 0;  // of a checkpoint's reads of images, bundles and pasts
+  uint32_t misread_one_in = 0;  // of a checkpoint's reads of images, bundles and pasts, and of scratch files
   uint32_t rot_one_in = 0;      // of the named steps; see log_rot.h
   bool garbles_in_flight = false;
+  bool ruins_last_flush = false;
   std::vector<Cue> script;  // followed in order, again and again
 
   // A sweep's one fault.

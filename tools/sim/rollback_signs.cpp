@@ -1,5 +1,6 @@
 #include "rollback_signs.h"
 
+#include "tree/nonces.h"
 #include "world.h"
 
 namespace wharf::sim {
@@ -21,9 +22,19 @@ void RollbackSigns::give_one() {
   for (auto& [tag, outdated_at] : outdated_at_) outdated_at = std::min(outdated_at, world_.now());
 }
 
-void RollbackSigns::check_commit(uint64_t tag, Nanos began) {
-  if (began > outdated_at_.try_emplace(tag, not_yet).first->second)
+uint64_t RollbackSigns::draw_for_new_nonce() {
+  for (;;) {
+    const uint64_t value = world_.random.next();
+    if (drawn_.insert(value % ((1U << tree::nonce_bits) - 1)).second)
+      return value;  // as NonceSource reduces it
+  }
+}
+
+void RollbackSigns::check_commit(uint64_t epoch, Nanos began) {
+  if (began > outdated_at_.try_emplace(epoch >> tree::nonce_bits, not_yet).first->second)
     world_.violate("a commit that began after a sign of a rollback has an earlier commit's tag");
+  if (world_.plan.checks_nonces && !seen_.insert(epoch).second)
+    world_.violate("commits share a nonce, though a snapshot could have been restored between them");
 }
 
 }  // namespace wharf::sim

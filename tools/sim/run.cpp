@@ -97,6 +97,12 @@ class Director {
     world_.files.sync_directory();
   }
 
+  void end_at_refusal(const Error& error) {
+    world_.trace("the ruined log is refused: ", error.what());
+    world_.count("", "ruined_log_refused");
+    world_.scheduler.stop();
+  }
+
   bool interrupt() {
     if (!world_.random.one_in(plan_.interrupt_one_in)) return false;
     world_.scheduler.process().interrupted_at = world_.now();
@@ -122,6 +128,7 @@ class Director {
       opened = {Database::open(database_path, options), read_only, called};
       created_ = true;
     } catch (const Error& error) {
+      if (world_.log_rot.is_ruined() && error.code() != Errc::busy) end_at_refusal(error);
       require_excuse(world_, error, attempt);
     }
     process.opening = false;

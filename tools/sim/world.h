@@ -105,10 +105,12 @@ class World {
   HoldUps hold_ups{*this};
   LiveBlocks live_blocks;
   RollbackSigns rollback_signs{*this};
+  bool has_had_false_alarm = false;  // of damage to a log
   Backups backups;
   Upgrades upgrades{*this};
   Follower follower{*this};
   Archivist archivist{*this};
+  std::vector<DrawnNumber> drawn_numbers;
   std::vector<const Record*> deferred_commits;  // whose tickets any client may ask about
   std::map<Position, Nanos> ticket_times;       // when the first call that gave each began
   bool has_ordered_a_commit = false;

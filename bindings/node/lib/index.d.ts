@@ -36,7 +36,7 @@ export interface Options {
   cachePages?: number;
 }
 
-import type { Diagnosis, Stats, TableSize } from './reports';
+import type { Diagnosis, RoleInfo, Stats, TableSize } from './reports';
 export type * from './reports';
 
 export const version: string;
@@ -107,6 +107,8 @@ export interface Database extends AsyncDisposable {
   stats(): Promise<Stats>;
   /** What commits wait for, which keys conflict, what has failed, and whose doing it is. */
   diagnose(): Promise<Diagnosis>;
+  /** On a quorum's primary it takes a round trip, and gives `standby` if no majority answers within a second. */
+  role(): Promise<RoleInfo>;
   /** Large tables are estimated from a sample, unless `exact` is set. */
   tableSizes(options?: { exact?: boolean }): Promise<TableSize[]>;
 
@@ -174,6 +176,8 @@ export interface Query<R> extends Order {
 export interface Records<R extends object = Fields> {
   get(reader: Reader, key: Key): R | undefined;
   find(reader: Reader, query?: Query<R>): Generator<R, void>;
+  /** The record that a change in the feed stands for, or undefined if its table has been dropped since. With no value, it has only the key's columns. */
+  decode(commit: Point, key: Uint8Array, value?: Uint8Array): Partial<R> | undefined;
   insert(txn: Transaction, fields: Partial<R>): R;
   /** Replaces any record with that key, but keeps the columns that this program's definition does not name. */
   put(txn: Transaction, fields: Partial<R>): R;

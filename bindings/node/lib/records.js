@@ -50,6 +50,10 @@ class Records {
     return keepingFailure(this.#found(snapshot, search, limitOf(query)));
   }
 
+  decode({ epoch, number }, key, value) {
+    return native.decodeRecord(this.#connection.handle, key, this.#number, value, epoch, number);
+  }
+
   insert(transaction, fields) {
     return this.#call(transaction, native.insertRecord, givenEntriesOf(fields));
   }

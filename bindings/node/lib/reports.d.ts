@@ -1,4 +1,15 @@
-// What stats, diagnose and tableSizes give. docs/guide/monitoring.md explains each figure.
+// What stats, diagnose, role and tableSizes give. docs/guide/monitoring.md explains each figure.
+
+/** What this host is in its cluster. */
+export interface RoleInfo {
+  role: 'lone' | 'primary' | 'standby';
+  epoch: number;
+  byQuorum: boolean;
+  /** The rest is what this host's relay last heard. */
+  primaryAddress: string;
+  lagCommits: number;
+  primarySilenceNs?: number;
+}
 
 /** The state of the whole database, over all processes. */
 export interface Stats {

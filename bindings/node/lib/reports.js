@@ -2,7 +2,7 @@
 'use strict';
 
 const positions = ['ordered', 'durable', 'horizon', 'confirmed', 'oldestSnapshot'];
-const switches = ['open', 'large', 'exclusive', 'keyIsCut', 'isRange', 'exact', 'damaged'];
+const switches = ['open', 'large', 'exclusive', 'keyIsCut', 'isRange', 'exact', 'damaged', 'byQuorum'];
 
 function valueOf(name, value) {
   if (name === 'key' || positions.includes(name)) return value;

@@ -23,3 +23,24 @@ bool find_collation(const CollSeq* sequence, RowsCollation* collation) {
   }
   return false;
 }
+
+const char way_round_collation[] =
+    "leave it out of the index or key, or make the database with pages (file:NAME?vfs=wharf)";
+
+// Otherwise the table would be made, and would refuse its first row.
+void sqlite3EndTable(Parse* parse, Token* constraints, Token* end, u32 options, Select* select) {
+  NATIVE(sqlite3EndTable)(parse, constraints, end, options, select);
+  sqlite3* const db = parse->db;
+  const Table* const table = parse->pNewTable;
+  if (table == NULL || parse->nErr != 0 || db->init.busy || parse->eParseMode != PARSE_MODE_NORMAL) return;
+  if (file_of(db->aDb[sqlite3SchemaToIndex(db, table->pSchema)].pBt) == NULL) return;
+  for (const Index* index = table->pIndex; index != NULL; index = index->pNext) {
+    for (int column = 0; column < index->nKeyCol; ++column) {
+      RowsCollation collation = ROWS_BINARY;
+      if (find_collation(sqlite3FindCollSeq(db, ENC(db), index->azColl[column], 0), &collation)) continue;
+      sqlite3ErrorMsg(parse, "an index on rows cannot use the program's own collation %s; %s",
+                      index->azColl[column], way_round_collation);
+      return;
+    }
+  }
+}

@@ -4,6 +4,7 @@
 #include "sqlite_rows/shim/shim.h"
 
 enum { OVER_ROWS = 0x77 };  // in place of CURSOR_VALID and the like
+enum { FEW_FIELDS = 16 };   // which need no allocation
 
 // SQLite has a fake cursor, which is only the byte of its state.
 static RowsCursor* rows_of(const BtCursor* cursor) {
@@ -11,7 +12,7 @@ static RowsCursor* rows_of(const BtCursor* cursor) {
 }
 
 static const RowsPosition* position(const BtCursor* cursor) {
-  return rows_position(rows_of(cursor));
+  return (const RowsPosition*)cursor->aOverflow;
 }
 
 static bool is_on_row(const BtCursor* cursor) {
@@ -19,7 +20,7 @@ static bool is_on_row(const BtCursor* cursor) {
 }
 
 static RowsFile* file_under(const BtCursor* cursor) {
-  return file_of(cursor->pBtree);
+  return cursor->pBtree->pRows;
 }
 
 // ---- Opening ----
@@ -28,11 +29,8 @@ static int describe(RowsFile* file, const KeyInfo* info, RowsField* fields) {
   for (int index = 0; index < info->nAllField; ++index) {
     fields[index].is_descending = (info->aSortFlags[index] & KEYINFO_ORDER_DESC) != 0;
     if (!find_collation(info->aColl[index], &fields[index].collation) && index < info->nKeyField)
-      return refuse(file,
-                    "an index on rows cannot use the program's own collation %s; leave it out of the index "
-                    "or key, or make "
-                    "the database with pages (file:NAME?vfs=wharf)",
-                    info->aColl[index]->zName);
+      return refuse(file, "an index on rows cannot use the program's own collation %s; %s",
+                    info->aColl[index]->zName, way_round_collation);
   }
   return SQLITE_OK;
 }
@@ -40,7 +38,9 @@ static int describe(RowsFile* file, const KeyInfo* info, RowsField* fields) {
 int sqlite3BtreeCursor(Btree* btree, Pgno tree, int write_flags, KeyInfo* info, BtCursor* cursor) {
   RowsFile* const file = file_of(btree);
   if (file == NULL) return NATIVE(sqlite3BtreeCursor)(btree, tree, write_flags, info, cursor);
-  RowsField* const fields = info != NULL ? sqlite3Malloc(info->nAllField * sizeof *fields) : NULL;
+  RowsField few[FEW_FIELDS];
+  RowsField* const fields =
+      info != NULL && info->nAllField > FEW_FIELDS ? sqlite3Malloc(info->nAllField * sizeof *fields) : few;
   RowsCursor* rows = NULL;
   int code = SQLITE_OK;
   if (info == NULL) {
@@ -49,10 +49,12 @@ int sqlite3BtreeCursor(Btree* btree, Pgno tree, int write_flags, KeyInfo* info, 
     const RowsIndex index = {fields, info->nAllField, info->nKeyField};
     code = checked(file, rows_open_cursor(file->store, tree, &index, write_flags, &rows));
   }
-  sqlite3_free(fields);
+  if (fields != few) sqlite3_free(fields);
   if (code != SQLITE_OK) return code;
   cursor->eState = OVER_ROWS;
   cursor->pKey = rows;
+  cursor->aOverflow = (Pgno*)rows_position(rows);
+  cursor->curFlags = 0;
   cursor->pBtree = btree;
   cursor->pgnoRoot = tree;
   cursor->pKeyInfo = info;
@@ -61,6 +63,8 @@ int sqlite3BtreeCursor(Btree* btree, Pgno tree, int write_flags, KeyInfo* info, 
 
 int sqlite3BtreeCloseCursor(BtCursor* cursor) {
   if (rows_of(cursor) == NULL) return NATIVE(sqlite3BtreeCloseCursor)(cursor);
+  if (cursor->curFlags & BTCF_Incrblob)
+    check_later(file_under(cursor), rows_store_patches(file_under(cursor)->store));
   rows_close_cursor(rows_of(cursor));
   sqlite3BtreeCursorZero(cursor);
   return SQLITE_OK;
@@ -87,7 +91,8 @@ static RowsValue value_of(const Mem* cell) {
 
 int sqlite3BtreeIndexMoveto(BtCursor* cursor, UnpackedRecord* key, int* order) {
   if (rows_of(cursor) == NULL) return NATIVE(sqlite3BtreeIndexMoveto)(cursor, key, order);
-  RowsValue* const values = sqlite3Malloc(key->nField * sizeof *values);
+  RowsValue few[FEW_FIELDS];
+  RowsValue* const values = key->nField > FEW_FIELDS ? sqlite3Malloc(key->nField * sizeof *values) : few;
   if (values == NULL) return SQLITE_NOMEM_BKPT;
   for (int index = 0; index < key->nField; ++index) values[index] = value_of(&key->aMem[index]);
   // `default_rc` is how an entry that matches compares with the key.
@@ -97,7 +102,7 @@ int sqlite3BtreeIndexMoveto(BtCursor* cursor, UnpackedRecord* key, int* order) {
   const bool only_matches = seek != ROWS_SEEK_MATCH && sqlite3BtreeCursorHasHint(cursor, BTREE_SEEK_EQ);
   size_t compared = 0;
   const int code = rows_seek_key(rows_of(cursor), values, key->nField, seek, only_matches, &compared);
-  sqlite3_free(values);
+  if (values != few) sqlite3_free(values);
   if (code != SQLITE_OK) return checked(file_under(cursor), code);
 
   if (!is_on_row(cursor)) {
@@ -123,15 +128,23 @@ int sqlite3BtreeFirst(BtCursor* cursor, int* is_empty) {
                                  : seek_edge(cursor, false, is_empty);
 }
 
-// A new rowid follows the last, and that read is validated like any other. So rowids rise in the order of the commits.
 int sqlite3BtreeLast(BtCursor* cursor, int* is_empty) {
   return rows_of(cursor) == NULL ? NATIVE(sqlite3BtreeLast)(cursor, is_empty)
                                  : seek_edge(cursor, true, is_empty);
 }
 
+#if SQLITE_VERSION_NUMBER >= 3051000
+int sqlite3BtreeIsEmpty(BtCursor* cursor, int* is_empty) {
+  if (rows_of(cursor) == NULL) return NATIVE(sqlite3BtreeIsEmpty)(cursor, is_empty);
+  *is_empty = 0;
+  return is_on_row(cursor) && !position(cursor)->is_stale ? SQLITE_OK : seek_edge(cursor, false, is_empty);
+}
+#endif
+
 static int step(BtCursor* cursor, bool is_backward) {
-  const int code = checked(file_under(cursor), rows_step(rows_of(cursor), is_backward));
-  return code != SQLITE_OK || is_on_row(cursor) ? code : SQLITE_DONE;
+  const int code = rows_step(rows_of(cursor), is_backward);
+  if (code != SQLITE_OK) return checked(file_under(cursor), code);
+  return is_on_row(cursor) ? SQLITE_OK : SQLITE_DONE;
 }
 
 int sqlite3BtreeNext(BtCursor* cursor, int flags) {
@@ -176,6 +189,13 @@ i64 sqlite3BtreeIntegerKey(BtCursor* cursor) {
   return rows_of(cursor) == NULL ? NATIVE(sqlite3BtreeIntegerKey)(cursor) : position(cursor)->rowid;
 }
 
+#if SQLITE_VERSION_NUMBER >= 3046000
+// SQLite tells a table's rows apart by it.
+i64 sqlite3BtreeOffset(BtCursor* cursor) {
+  return rows_of(cursor) == NULL ? NATIVE(sqlite3BtreeOffset)(cursor) : position(cursor)->rowid;
+}
+#endif
+
 u32 sqlite3BtreePayloadSize(BtCursor* cursor) {
   return rows_of(cursor) == NULL ? NATIVE(sqlite3BtreePayloadSize)(cursor) : position(cursor)->record_size;
 }
@@ -199,20 +219,18 @@ sqlite3_int64 sqlite3BtreeMaxRecordSize(BtCursor* cursor) {
 
 int sqlite3BtreeCount(sqlite3* db, BtCursor* cursor, i64* count) {
   if (rows_of(cursor) == NULL) return NATIVE(sqlite3BtreeCount)(db, cursor, count);
-  int is_empty = 0;
-  int code = seek_edge(cursor, false, &is_empty);
-  for (*count = 0; code == SQLITE_OK && !is_empty; code = step(cursor, false)) {
-    if (AtomicLoad(&db->u1.isInterrupted)) return SQLITE_INTERRUPT;
-    ++*count;
-  }
-  return code == SQLITE_DONE ? SQLITE_OK : code;
+  int64_t rows = 0;
+  const int code = rows_count_tree(file_under(cursor)->store, cursor->pgnoRoot, &db->u1.isInterrupted, &rows);
+  *count = rows;
+  return checked(file_under(cursor), code);
 }
 
 // It is exact, for want of a quicker way. The cursor stays where it is.
 i64 sqlite3BtreeRowCountEst(BtCursor* cursor) {
   if (rows_of(cursor) == NULL) return NATIVE(sqlite3BtreeRowCountEst)(cursor);
   int64_t count = 0;
-  check_later(file_under(cursor), rows_count_tree(file_under(cursor)->store, cursor->pgnoRoot, &count));
+  check_later(file_under(cursor), rows_count_tree(file_under(cursor)->store, cursor->pgnoRoot,
+                                                  &cursor->pBtree->db->u1.isInterrupted, &count));
   return count;
 }
 
@@ -249,6 +267,8 @@ int sqlite3BtreeInsert(BtCursor* cursor, const BtreePayload* row, int flags, int
     return insert_moving_row(session, cursor, row->nKey, flags);
   RowsCursor* const rows = rows_of(cursor);
   if (rows == NULL) return NATIVE(sqlite3BtreeInsert)(cursor, row, flags, seek_result);
+  const int noted = before_insert(cursor, row->nKey);
+  if (noted != SQLITE_OK) return noted;
   return checked(file_under(cursor), cursor->pKeyInfo != NULL
                                          ? rows_put_entry(rows, row->pKey, row->nKey)
                                          : rows_put_row(rows, row->nKey, row->pData, row->nData, row->nZero));
@@ -274,13 +294,14 @@ void sqlite3BtreeCursorUnpin(BtCursor* cursor) {
 // ---- Blobs ----
 
 void sqlite3BtreeIncrblobCursor(BtCursor* cursor) {
+  cursor->curFlags |= BTCF_Incrblob;
   rows_of(cursor) == NULL ? NATIVE(sqlite3BtreeIncrblobCursor)(cursor) : rows_serve_blob(rows_of(cursor));
 }
 
 int sqlite3BtreePayloadChecked(BtCursor* cursor, u32 offset, u32 size, void* out) {
   if (rows_of(cursor) == NULL) return NATIVE(sqlite3BtreePayloadChecked)(cursor, offset, size, out);
-  const int code = checked(file_under(cursor), rows_restore(rows_of(cursor)));
-  if (code != SQLITE_OK) return code;
+  const int code = sqlite3BtreeCursorHasMoved(cursor) ? rows_restore(rows_of(cursor)) : SQLITE_OK;
+  if (code != SQLITE_OK) return checked(file_under(cursor), code);
   return is_on_row(cursor) ? sqlite3BtreePayload(cursor, offset, size, out) : SQLITE_ABORT;
 }
 

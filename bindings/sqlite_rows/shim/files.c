@@ -98,7 +98,8 @@ int sqlite3BtreeClearTable(Btree* btree, int tree, i64* changes) {
   RowsFile* const file = file_of(btree);
   if (file == NULL) return NATIVE(sqlite3BtreeClearTable)(btree, tree, changes);
   int64_t count = 0;
-  const int code = changes != NULL ? rows_count_tree(file->store, tree, &count) : SQLITE_OK;
+  const int code =
+      changes != NULL ? rows_count_tree(file->store, tree, &btree->db->u1.isInterrupted, &count) : SQLITE_OK;
   if (changes != NULL) *changes += count;
   return checked(file, code != SQLITE_OK ? code : rows_clear_tree(file->store, tree));
 }

@@ -6,17 +6,20 @@
 
 // Past this the transaction is not replayed, and so tries to take the turn.
 enum { LOG_BYTES_MAX = 16 << 20 };
+enum { FEW_CALLS = 32 };  // whose memory is kept
 
-// One run of a statement, from its first step to its end.
+// One run of a statement, from its first step to its end. Its values' bytes and its text follow it.
 typedef struct Run {
   struct Run* next;
-  char* sql;
+  const char* sql;
   uint64_t flags;         // the connection's, when it began
-  const Vdbe* original;   // until it ends
+  const Vdbe* original;   // which may have been finalized once the run has ended
   struct Run* next_open;  // of those that have not
   sqlite3_stmt* copy;     // in a replay
+  bool is_borrowed;       // that is the original
+  bool goes_on;  // the original is a query that is being stepped, so the replay leaves it where it was
   int value_count;
-  sqlite3_value* values[];
+  Mem values[];
 } Run;
 
 typedef struct Call {
@@ -45,13 +48,24 @@ static uint64_t mix(uint64_t digest, uint64_t word) {
   return digest ^ digest >> 32;
 }
 
+static uint64_t word_at(const char* bytes) {
+  uint64_t word = 0;
+  memcpy(&word, bytes, sizeof word);
+  return word;
+}
+
+// Two chains, since each step waits for its last.
 static uint64_t mix_bytes(uint64_t digest, const char* bytes, size_t size) {
-  for (size_t at = 0; at < size; at += sizeof(uint64_t)) {
-    uint64_t word = 0;
-    memcpy(&word, bytes + at, MIN(sizeof word, size - at));
-    digest = mix(digest, word);
+  enum { WORD = sizeof(uint64_t), PAIR = 2 * WORD };
+  uint64_t other = ~digest;
+  size_t at = 0;
+  for (; at + PAIR <= size; at += PAIR) {
+    digest = mix(digest, word_at(bytes + at));
+    other = mix(other, word_at(bytes + at + WORD));
   }
-  return mix(digest, size);
+  char rest[PAIR] = {0};
+  if (at < size) memcpy(rest, bytes + at, size - at);
+  return mix(mix(digest, word_at(rest)), mix(other, word_at(rest + WORD)) + size);
 }
 
 static uint64_t mix_row(uint64_t digest, const Vdbe* statement) {
@@ -62,8 +76,7 @@ static uint64_t mix_row(uint64_t digest, const Vdbe* statement) {
     if (type == SQLITE_TEXT || type == SQLITE_BLOB) {
       digest = mix(mix_bytes(digest, cell->z, cell->n), cell->flags & MEM_Zero ? cell->u.nZero : 0);
     } else if (type != SQLITE_NULL) {
-      digest = mix(digest, cell->flags & MEM_IntReal);
-      digest = mix_bytes(digest, (const char*)&cell->u, sizeof(i64));
+      digest = mix(digest ^ (cell->flags & MEM_IntReal), word_at((const char*)&cell->u));
     }
   }
   return digest;
@@ -78,6 +91,9 @@ static uint64_t mix_result(uint64_t digest, const sqlite3* db, int code, const c
 // A reset has taken the error out of the statement.
 static uint64_t mix_ending(uint64_t digest, const Vdbe* statement, int code) {
   const bool has_failed = code != SQLITE_DONE && code != SQLITE_OK;
+  // Programs learn the schema from the names of the columns, even with no row.
+  for (int index = 0; !has_failed && index < statement->nResColumn; ++index)
+    digest = mix_bytes(digest, statement->aColName[index].z, statement->aColName[index].n);
   return mix_result(digest, statement->db, has_failed && statement->rc == SQLITE_OK ? code : statement->rc,
                     statement->zErrMsg);
 }
@@ -101,16 +117,15 @@ void log_stop(RowsLog* log) {
   while (log->runs != NULL) {
     Run* const run = log->runs;
     log->runs = run->next;
-    for (int index = 0; index < run->value_count; ++index) sqlite3_value_free(run->values[index]);
-    sqlite3_free(run->sql);
     sqlite3_free(run);
   }
-  sqlite3_free(log->calls);
-  *log = (RowsLog){.seed = log->seed};
+  if (log->call_room > FEW_CALLS) sqlite3_free(log->calls), log->calls = NULL, log->call_room = 0;
+  *log = (RowsLog){.seed = log->seed, .calls = log->calls, .call_room = log->call_room};
 }
 
 void log_destroy(RowsLog* log) {
   log_stop(log);
+  sqlite3_free(log->calls);
   sqlite3_free(log);
 }
 
@@ -132,7 +147,7 @@ static bool has_room(RowsLog* log, size_t bytes) {
 static void add_call(RowsLog* log, Call call) {
   if (!log->is_whole) return;
   if (log->calls == NULL || log->call_count == log->call_room) {
-    const size_t more = log->call_room + 16;
+    const size_t more = log->call_room + FEW_CALLS;
     Call* const calls = has_room(log, more * sizeof call)
                             ? sqlite3_realloc64(log->calls, (log->call_room + more) * sizeof call)
                             : NULL;
@@ -143,18 +158,33 @@ static void add_call(RowsLog* log, Call call) {
   log->calls[log->call_count++] = call;
 }
 
+// Text of any encoding may be followed by two zeros.
+static size_t bytes_to_keep(const Mem* value) {
+  return value->flags & (MEM_Str | MEM_Blob) ? (size_t)value->n + 2 : 0;
+}
+
 static bool add_run(RowsLog* log, const Vdbe* statement, uint64_t flags) {
-  const size_t size = sizeof(Run) + statement->nVar * sizeof(sqlite3_value*);
-  Run* const run = has_room(log, size + strlen(statement->zSql)) ? sqlite3MallocZero(size) : NULL;
+  const size_t sql_size = strlen(statement->zSql) + 1;
+  size_t size = sizeof(Run) + statement->nVar * sizeof(Mem) + sql_size;
+  for (int index = 0; index < statement->nVar; ++index) size += bytes_to_keep(&statement->aVar[index]);
+  Run* const run = has_room(log, size) ? sqlite3Malloc(size) : NULL;
   if (run == NULL) return false;
-  *run = (Run){log->runs, sqlite3_mprintf("%s", statement->zSql), flags, statement, log->open_runs};
+  *run = (Run){log->runs, NULL, flags, statement, log->open_runs, .value_count = statement->nVar};
   log->runs = log->open_runs = run;
-  for (; run->value_count < statement->nVar; ++run->value_count) {
-    const Mem* const value = &statement->aVar[run->value_count];
-    if (!has_room(log, sizeof *value + (value->flags & (MEM_Str | MEM_Blob) ? value->n : 0))) return false;
-    if ((run->values[run->value_count] = sqlite3_value_dup(value)) == NULL) return false;
+  char* bytes = (char*)&run->values[run->value_count];
+  for (int index = 0; index < run->value_count; ++index) {
+    const Mem* const bound = &statement->aVar[index];
+    Mem* const kept = &run->values[index];
+    *kept = (Mem){.u = bound->u, .flags = bound->flags, .enc = bound->enc, .db = statement->db};
+    if (bytes_to_keep(bound) == 0) continue;
+    kept->flags = (kept->flags & ~(MEM_Dyn | MEM_Ephem)) | MEM_Static;
+    kept->z = bytes, kept->n = bound->n;
+    if (bound->n > 0) memcpy(bytes, bound->z, bound->n);
+    bytes += bytes_to_keep(bound);
+    bytes[-1] = bytes[-2] = 0;
   }
-  return run->sql != NULL;
+  run->sql = memcpy(bytes, statement->zSql, sql_size);
+  return true;
 }
 
 // Null if the statement began before the log did.
@@ -198,26 +228,65 @@ void log_rowid_set(RowsLog* log, int64_t rowid) {
 
 // ---- Replaying ----
 
-static bool start_copy(sqlite3* db, Run* run) {
+// Preparing would take most of a replay's time, with its locks held. Programs keep their statements, so it is seldom needed.
+static Vdbe* find_idle_original(const sqlite3* db, const Run* run) {
+  Vdbe* found = db->pVdbe;
+  while (found != NULL && found != run->original) found = found->pVNext;
+  const bool is_idle = found != NULL && found->eVdbeState == VDBE_READY_STATE && !found->expired &&
+                       found->expmask == 0 && (found->prepFlags & SQLITE_PREPARE_SAVESQL) != 0;
+  return is_idle && found->nVar == run->value_count && strcmp(found->zSql, run->sql) == 0 ? found : NULL;
+}
+
+static void swap_values(Run* run) {
+  for (int index = 0; index < run->value_count; ++index) {
+    Mem* const bound = &((Vdbe*)run->copy)->aVar[index];
+    const Mem other = run->values[index];
+    run->values[index] = *bound;
+    *bound = other;
+  }
+}
+
+// A program may clear them while its query runs.
+static bool has_values_of(const Vdbe* statement, const Run* run) {
+  for (int index = 0; index < run->value_count; ++index) {
+    if (sqlite3MemCompare(&statement->aVar[index], &run->values[index], NULL) != 0) return false;
+  }
+  return true;
+}
+
+// `flags` are the connection's now, and so those that its statements were prepared with.
+static bool start_copy(sqlite3* db, Run* run, uint64_t flags) {
   db->flags = run->flags;
+  // It keeps its bound values, since it may point into them after the log has gone.
+  if (run->goes_on) return run->copy = (sqlite3_stmt*)run->original, has_values_of(run->original, run);
+  run->copy = (sqlite3_stmt*)(run->flags == flags ? find_idle_original(db, run) : NULL);
+  run->is_borrowed = run->copy != NULL;
+  if (run->is_borrowed) return swap_values(run), may_run_again((Vdbe*)run->copy);
   if (sqlite3_prepare_v2(db, run->sql, -1, &run->copy, NULL) != SQLITE_OK || run->copy == NULL) return false;
   for (int index = 0; index < run->value_count; ++index) {
-    if (sqlite3_bind_value(run->copy, index + 1, run->values[index]) != SQLITE_OK) return false;
+    if (sqlite3_bind_value(run->copy, index + 1, &run->values[index]) != SQLITE_OK) return false;
   }
   return may_run_again((Vdbe*)run->copy);
 }
 
 static void end_copy(Run* run) {
-  NATIVE(sqlite3_finalize)(run->copy);
+  Vdbe* const copy = (Vdbe*)run->copy;
+  if (copy != NULL && run->is_borrowed) {
+    NATIVE(sqlite3_reset)(run->copy);
+    swap_values(run);
+    if (copy->expmask != 0) copy->expired = 1;  // it was prepared again, for these values
+  } else {
+    NATIVE(sqlite3_finalize)(run->copy);
+  }
   run->copy = NULL;
 }
 
-static bool shows_the_same(RowsSession* session, const Call* call) {
+static bool shows_the_same(RowsSession* session, const Call* call, uint64_t flags) {
   sqlite3* const db = session->db;
   if (call->kind == READ_COUNTER) return (uint64_t)*counter_in(db, call->number) == call->digest;
   if (call->kind == SET_ROWID) return db->lastRowid = call->number, true;
   Run* const run = call->run;
-  if (run->copy == NULL && !start_copy(db, run)) {
+  if (run->copy == NULL && !start_copy(db, run, flags)) {
     // A step that prepares its statement again can fail in that way too.
     return run->copy == NULL && call->kind == LAST_STEP &&
            mix_result(session->log->seed, db, sqlite3_extended_errcode(db), sqlite3_errmsg(db)) ==
@@ -248,13 +317,19 @@ bool replay(RowsSession* session) {
   db->mTrace = 0;
   for (int counter = 0; counter < ArraySize(log->counters); ++counter)
     *counter_in(db, counter) = log->counters[counter];
+  Run* const going_on = find_run(log, running, false);
+  if (going_on != NULL) going_on->goes_on = true;
   size_t done = 0;
-  while (done < log->call_count && shows_the_same(session, &log->calls[done])) ++done;
+  for (; done < log->call_count; ++done) {
+    const bool is_same = shows_the_same(session, &log->calls[done], flags);
+    session->running = running;  // the copy may be gone
+    if (!is_same) break;
+  }
+  if (going_on != NULL) going_on->copy = NULL, going_on->goes_on = false;
   for (Run* run = log->runs; run != NULL; run = run->next) end_copy(run);
   // A rollback clears this one flag. The others may have been set since the last run began.
   db->flags = flags | (done == log->call_count ? db->flags & SQLITE_DeferFKs : 0);
   db->mTrace = tracing;
-  session->running = running;
   return done == log->call_count && session->failure == SQLITE_OK &&
-         !(session->has_failed_to_prepare && session->has_other_schema);
+         !((session->has_failed_to_prepare || going_on != NULL) && session->has_other_schema);
 }

@@ -36,8 +36,9 @@ RowsFile* file_of(Btree* btree) {
   return btree != NULL ? btree->pRows : NULL;
 }
 
+// SQLite's tests open a b-tree on a connection that has no databases.
 bool is_main(const RowsFile* file) {
-  return file->btree == file->session->db->aDb[0].pBt;
+  return file->session->db->nDb > 0 && file->btree == file->session->db->aDb[0].pBt;
 }
 
 static int note_cause(RowsSession* session, int code, char* cause) {

@@ -13,6 +13,10 @@
 
 #include "sqlite_rows/store/calls.h"
 
+#if SQLITE_VERSION_NUMBER >= 3046000
+#define pResultSet pResultRow  // NOLINT(readability-identifier-naming): a field of Vdbe, which was renamed
+#endif
+
 // SQLite's own function of that name.
 #define NATIVE(name)                       \
   (__extension__({                         \
@@ -23,6 +27,7 @@
 typedef struct RowsFile RowsFile;
 typedef struct RowsSession RowsSession;
 typedef struct RowsLog RowsLog;
+typedef struct RowsResult RowsResult;
 
 // A Btree whose file has rows. SQLite's own b-tree under it stays empty, and holds the schema, the name and the flags.
 struct RowsFile {
@@ -32,11 +37,13 @@ struct RowsFile {
   uint32_t transactions;     // how many it has begun
   uint32_t data_version;     // the store's, when the last one began
   uint64_t schema_stamp;     // of the schema that SQLite has loaded
+  uint32_t sequence_tree;    // sqlite_sequence's, once a cursor has been opened
   const char* journal_mode;  // as the program last named it
 };
 
 // What a connection has once one of its files has rows. The connection's mutex guards it.
-struct RowsSession {
+struct
+    RowsSession {  // NOLINT(clang-analyzer-optin.performance.Padding): its members are grouped by their job
   sqlite3* db;
   int references;  // its files, and the program's call that is running
   int depth;       // of calls on statements. The program's is at 1, and SQLite's own are deeper
@@ -53,6 +60,19 @@ struct RowsSession {
   int doom;
   char* doom_message;
   char* outer_savepoint;  // if that began the transaction
+
+  // Of the transaction so far (securing.c).
+  int turn_code;  // what take_turn_ahead got for this step
+  bool has_kind;
+  bool has_written;
+  bool has_only_written;
+  bool has_secured;
+  bool has_postponed;
+  bool has_doubtful_count;  // a write changed no row, or other rows when it was run again
+  uint32_t writes;          // counts the statements that may have changed what a query would find
+  bool keeps_result;        // of the statement that is being stepped (returning.c)
+
+  RowsFile* sequence_file;  // where the running statement has AUTOINCREMENT, if it has
 
   RowsLog* log;
   bool is_replaying;
@@ -85,17 +105,62 @@ int refuse(RowsFile* file, const char* format, ...);
 
 void learn_own_collations(sqlite3* fresh);
 bool find_collation(const CollSeq* sequence, RowsCollation* collation);  // false for a program's own
+extern const char way_round_collation[];
+
+// ---- copy.c ----
+
+const Db* database_of(const Btree* btree);
+// Replaces all that `to` has. Both have transactions, and the schema of `from` is loaded.
+int copy_trees(Btree* to, Btree* from);
 
 // ---- program.c: what a statement's bytecode tells ----
 
-bool is_transaction_control(const Vdbe* statement);
-bool is_begin(const Vdbe* statement);
-bool changes_schema(const Vdbe* statement);
+bool is_transaction_control(Vdbe* statement);
+bool is_begin(Vdbe* statement);
+bool changes_schema(Vdbe* statement);  // or its statistics
+bool writes_main(Vdbe* statement);
+bool checks_values(Vdbe* statement);  // it has a CHECK or a RAISE
+bool is_volatile(Vdbe* statement);    // it may give other rows from the same data
+// A hash that leaves out its literals.
+uint32_t shape_of(Vdbe* statement);
 // Whether it undoes the whole transaction.
 bool rolls_all_back(const Vdbe* statement, const char* outer_savepoint);
 // False if running it again could do something that a rollback does not undo, or that the program would notice.
-bool may_run_again(const Vdbe* statement);
-bool reads_pages(const Vdbe* statement);
+bool may_run_again(Vdbe* statement);
+// The same, if only the main file's store is rolled back, and only by this statement.
+bool may_run_alone_again(Vdbe* statement);
+
+// ---- transactions.c ----
+
+void take_turn_ahead(RowsFile* file, Vdbe* statement);  // of its first step, if it will need that
+
+// ---- statements.c ----
+
+// One step. If it commits and loses, the transaction is replayed.
+int step_with_replays(RowsSession* session, Vdbe* statement, bool is_first);
+bool has_other_runs(const Vdbe* statement);  // which a replay could not put back
+// Rolls back, and replays all before that statement. If that fails, the transaction has lost.
+bool replay_all(RowsSession* session, Vdbe* statement, bool in_turn);
+
+// ---- securing.c ----
+
+void begin_securing(RowsSession* session, RowsFile* file);  // for each transaction
+int step_securely(RowsSession* session, Vdbe* statement, bool is_first);
+void await_durable(RowsFile* file);
+void note_look_at_count(RowsSession* session);  // of changes, by the program
+
+// ---- returning.c ----
+
+bool returns_rows(const Vdbe* statement);                // and writes
+int step_to_end(RowsSession* session, Vdbe* statement);  // and keep the rows as its `rowsResult`
+int show_next_row(Vdbe* statement);
+void drop_result(Vdbe* statement);
+
+// ---- rowids.c ----
+
+int before_insert(BtCursor* cursor, i64 rowid);
+int rows_note_autoincrement(sqlite3* db, i64 rowid);
+int rows_choose_rowid(Vdbe* statement, const Op* op, BtCursor* cursor, i64* rowid, int* code);
 
 // ---- replay.c: the log of a transaction's calls ----
 

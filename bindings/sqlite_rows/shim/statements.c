@@ -10,8 +10,6 @@ static const char timeout_message[] =
     "database is locked: another transaction held off this one's commit for the whole busy timeout; roll "
     "back and run it "
     "again";
-static const char no_pages_message[] =
-    "dbstat describes pages, and this database has rows; see `wharf stats`";
 
 // SQLite runs statements of its own inside the program's, and as it prepares them.
 static bool is_programs_call(const RowsSession* session, int depth) {
@@ -113,24 +111,54 @@ static int conclude(RowsSession* session, Vdbe* statement, bool was_explicit, in
 
 // ---- Steps ----
 
+// A blob has no text. One of the program's stops the log, and a rollback closes a virtual table's.
+bool has_other_runs(const Vdbe* statement) {
+  if (statement->db->nVdbeActive == (statement->eVdbeState == VDBE_RUN_STATE)) return false;
+  for (const Vdbe* other = statement->db->pVdbe; other != NULL; other = other->pVNext) {
+    if (other != statement && other->eVdbeState == VDBE_RUN_STATE && other->zSql != NULL) return true;
+  }
+  return false;
+}
+
+bool replay_all(RowsSession* session, Vdbe* statement, bool in_turn) {
+  sqlite3* const db = session->db;
+  RowsStore* const store = file_of(db->aDb[0].pBt)->store;
+  const uint64_t flags = db->flags;
+  session->has_lost = true;
+  rows_keep_locks(store, true);
+  roll_back(db, statement);
+  ++session->replays;
+  session->is_replaying = true;
+  session->replays_in_turn = in_turn;
+  db->flags = flags;
+  session->has_lost = !replay(session);
+  if (session->has_lost && session->has_postponed) rows_note_repeat(store, false);
+  return !session->has_lost;
+}
+
+static int step_once(RowsSession* session, Vdbe* statement) {
+  return session->keeps_result ? step_to_end(session, statement)
+                               : NATIVE(sqlite3_step)((sqlite3_stmt*)statement);
+}
+
 // The statement that lost is the one that commits. It has shown nothing, so it is simply run again after the others.
-static int step_with_replays(RowsSession* session, Vdbe* statement, bool is_first) {
+int step_with_replays(RowsSession* session, Vdbe* statement, bool is_first) {
   sqlite3* const db = session->db;
   const uint64_t flags = db->flags;
-  int code = NATIVE(sqlite3_step)((sqlite3_stmt*)statement);
+  int code = step_once(session, statement);
   for (int replays = 1; session->has_lost && replays <= REPLAYS_MAX; ++replays) {
     if (!is_first || db->nVdbeActive > 0 || !log_is_whole(session->log) || !may_run_again(statement)) break;
-    roll_back(db, statement);
-    ++session->replays;
-    session->is_replaying = true;
-    session->replays_in_turn = replays == REPLAYS_MAX;
-    if (!replay(session)) break;
-    session->has_lost = false;
+    if (!replay_all(session, statement, replays == REPLAYS_MAX)) break;
     db->flags = flags;
-    code = NATIVE(sqlite3_step)((sqlite3_stmt*)statement);
+    code = step_once(session, statement);
   }
   session->is_replaying = session->replays_in_turn = false;
   return code;
+}
+
+static void stop_keeping_locks(const RowsSession* session) {
+  const RowsFile* const file = file_of(session->db->aDb[0].pBt);
+  if (file != NULL) rows_keep_locks(file->store, false);
 }
 
 // Whatever is in the log once a transaction has ended has been committed or given up.
@@ -153,26 +181,32 @@ static int step(RowsSession* session, Vdbe* statement) {
   if (session->doom != SQLITE_OK && was_explicit && !rolls_all_back(statement, session->outer_savepoint))
     return fail(statement, session->doom, session->doom_message != NULL ? session->doom_message : "");
   session->doom = SQLITE_OK;
-  if (is_first && is_main_ours && reads_pages(statement))
-    return fail(statement, SQLITE_ERROR, no_pages_message);
 
-  if (is_first && !was_explicit && db->nVdbeActive == 0) {
+  const bool begins = is_first && !was_explicit && db->nVdbeActive == 0;
+  if (is_first && !was_explicit && is_main_ours) begin_securing(session, file_of(db->aDb[0].pBt));
+  session->keeps_result = begins && is_main_ours && returns_rows(statement);
+  if (begins) {
     const bool may_lose = is_main_ours && (!statement->readOnly || is_transaction_control(statement));
     session->has_failed_to_prepare = false;
     may_lose ? log_start(session->log, db) : log_stop(session->log);
   }
   const uint64_t flags = db->flags;
-  int code = step_with_replays(session, statement, is_first);
+  int code = step_securely(session, statement, is_first);
+  stop_keeping_locks(session);
+  session->turn_code = SQLITE_OK;
   code = conclude(session, statement, was_explicit, code);
+  session->keeps_result = false;
   if (!was_explicit && !db->autoCommit) note_beginning(session);
   note_any_ending(session, statement);
   log_step(session->log, statement, is_first, flags, code);
-  return code;
+  if (code != SQLITE_DONE) drop_result(statement);
+  return statement->rowsResult != NULL ? show_next_row(statement) : code;
 }
 
 int sqlite3_step(sqlite3_stmt* statement) {
   RowsSession* const session = enter(statement);
   if (session == NULL) return NATIVE(sqlite3_step)(statement);
+  if (((Vdbe*)statement)->rowsResult != NULL) return leave(session, show_next_row((Vdbe*)statement));
   const bool is_programs = is_programs_call(session, 1);
   return leave(session, is_programs ? step(session, (Vdbe*)statement) : NATIVE(sqlite3_step)(statement));
 }
@@ -182,10 +216,12 @@ int sqlite3_reset(sqlite3_stmt* statement) {
   RowsSession* const session = enter(statement);
   if (session == NULL) return NATIVE(sqlite3_reset)(statement);
   Vdbe* const vdbe = (Vdbe*)statement;
+  drop_result(vdbe);
   const bool ends_run = is_programs_call(session, 1) && vdbe->eVdbeState == VDBE_RUN_STATE;
   const int code = NATIVE(sqlite3_reset)(statement);
   if (ends_run) {
     session->has_lost = false;
+    stop_keeping_locks(session);
     note_any_ending(session, vdbe);
     log_reset(session->log, vdbe, code);
   }
@@ -194,8 +230,7 @@ int sqlite3_reset(sqlite3_stmt* statement) {
 
 // SQLite's own may close the connection, so the session is left first.
 int sqlite3_finalize(sqlite3_stmt* statement) {
-  const Vdbe* const vdbe = (Vdbe*)statement;
-  const bool is_running = vdbe != NULL && vdbe->db != NULL && vdbe->eVdbeState == VDBE_RUN_STATE;
+  const bool is_running = statement != NULL && ((Vdbe*)statement)->db != NULL && sqlite3_stmt_busy(statement);
   const int code = is_running ? sqlite3_reset(statement) : SQLITE_OK;
   const int last_code = NATIVE(sqlite3_finalize)(statement);
   return code != SQLITE_OK ? code : last_code;
@@ -230,7 +265,10 @@ int sqlite3RunParser(Parse* parse, const char* sql) {
 static sqlite3_int64 read_counter(sqlite3* db, Counter counter, sqlite3_int64 value) {
   if (db->pRows == NULL) return value;
   sqlite3_mutex_enter(db->mutex);
-  if (programs_log(db) != NULL) log_counter_read(programs_log(db), db, counter);
+  if (programs_log(db) != NULL) {
+    log_counter_read(programs_log(db), db, counter);
+    if (counter != LAST_ROWID) note_look_at_count(db->pRows);
+  }
   sqlite3_mutex_leave(db->mutex);
   return value;
 }

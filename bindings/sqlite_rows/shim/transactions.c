@@ -14,16 +14,15 @@ typedef enum Need {
 static Need need_to_write(const RowsFile* file, int write_flag) {
   const RowsSession* const session = file->session;
   const sqlite3* const db = session->db;
-  const Vdbe* const statement = session->running;
+  Vdbe* const statement = session->running;
   if (!is_main(file) || write_flag > 1 || statement == NULL) return TURN;
   if (is_begin(statement) && !db->autoCommit) return NO_TURN;  // it is about to fail
   if (is_begin(statement) && rows_meta(file->store, ROWS_META_MANY_WRITERS) == 0) return TURN;
   const bool may_replay = session->is_replaying || (log_is_whole(session->log) && may_run_again(statement));
   if (db->autoCommit && !is_begin(statement)) {
-    // One that returns rows shows them before it commits, and may commit in a reset, whose result programs ignore.
     const bool is_alone = db->nVdbeActive == db->nVdbeExec;
-    return may_replay && is_alone && statement->nResColumn == 0 && !changes_schema(statement) ? NO_TURN
-                                                                                              : TURN;
+    const bool shows_nothing = statement->nResColumn == 0 || session->keeps_result;
+    return may_replay && is_alone && shows_nothing && !changes_schema(statement) ? NO_TURN : TURN;
   }
   return may_replay && !changes_schema(statement) ? NO_TURN : TURN_IF_POSSIBLE;
 }
@@ -45,8 +44,17 @@ static void note_new_data(RowsFile* file) {
   sqlite3PagerClearCache(sqlite3BtreePager(file->btree));
 }
 
+// A turn begins on commits that may not be durable. Only the steps of a statement that could be replayed are watched for those.
+static int await_if_unwatched(RowsFile* file) {
+  Vdbe* const statement = file->session->running;
+  const bool is_watched = is_main(file) && statement != NULL && log_is_whole(file->session->log) &&
+                          may_run_again(statement) && !changes_schema(statement);
+  return is_watched ? SQLITE_OK : checked(file, rows_await_durable(file->store));
+}
+
 static int begin(RowsFile* file, RowsAccess access) {
-  const int code = checked(file, rows_begin(file->store, access));
+  int code = checked(file, rows_begin(file->store, access, file->session->is_replaying));
+  if (code == SQLITE_OK && access == ROWS_EXCLUSIVE) code = await_if_unwatched(file);
   if (code != SQLITE_OK) return code;
   ++file->transactions;
   RowsSession* const session = file->session;
@@ -63,7 +71,8 @@ static int begin(RowsFile* file, RowsAccess access) {
 static int begin_first(RowsFile* file, int write_flag) {
   const bool may_write = is_main(file) && !sqlite3BtreeIsReadonly(file->btree);
   if (may_write && file->session->replays_in_turn) return begin(file, ROWS_EXCLUSIVE);
-  if (write_flag == 0) return begin(file, may_write ? ROWS_OPTIMISTIC : ROWS_SNAPSHOT);
+  const bool only_queries = !may_write || (file->session->db->flags & SQLITE_QueryOnly) != 0;
+  if (write_flag == 0) return begin(file, only_queries ? ROWS_SNAPSHOT : ROWS_UNDECIDED);
   // What BEGIN IMMEDIATE needs depends on a stored setting, which has to be read first.
   const bool is_immediate =
       may_write && write_flag == 1 && file->session->running != NULL && is_begin(file->session->running);
@@ -81,8 +90,28 @@ static int prepare_to_write(RowsFile* file, int write_flag) {
   const bool is_inner = file->btree->inTrans == TRANS_WRITE && file->session->depth > 1;
   if (access == ROWS_EXCLUSIVE || is_inner) return SQLITE_OK;
   const Need need = access == ROWS_OPTIMISTIC ? need_to_write(file, write_flag) : TURN;
-  const int code = need != NO_TURN ? rows_take_turn(file->store) : SQLITE_OK;
+  if (need == NO_TURN) return SQLITE_OK;
+  const int code =
+      file->session->turn_code != SQLITE_OK ? file->session->turn_code : rows_take_turn(file->store);
+  if (code == SQLITE_OK) return await_if_unwatched(file);
   return code == SQLITE_BUSY_SNAPSHOT && need == TURN_IF_POSSIBLE ? SQLITE_OK : checked(file, code);
+}
+
+// Such a statement could not be replayed, or would change how the earlier ones are planned. So if the transaction is out of date,
+// it is replayed first.
+void take_turn_ahead(RowsFile* file, Vdbe* statement) {
+  RowsSession* const session = file->session;
+  sqlite3* const db = session->db;
+  if (db->autoCommit || has_other_runs(statement) || rows_access(file->store) != ROWS_OPTIMISTIC ||
+      !writes_main(statement) || is_transaction_control(statement) || !log_is_whole(session->log) ||
+      need_to_write(file, 1) == NO_TURN)
+    return;
+  db->busyHandler.nBusy = 0;
+  session->turn_code = rows_take_turn(file->store);
+  if (session->turn_code == SQLITE_BUSY_SNAPSHOT && replay_all(session, statement, true))
+    session->turn_code = SQLITE_OK;
+  session->is_replaying = session->replays_in_turn = false;
+  if (!session->has_lost && rows_access(file->store) == ROWS_EXCLUSIVE) await_durable(file);
 }
 
 int sqlite3BtreeBeginTrans(Btree* btree, int write_flag, int* schema_version) {
@@ -163,6 +192,10 @@ int sqlite3BtreeCommit(Btree* btree) {
 int sqlite3BtreeRollback(Btree* btree, int trip_code, int trips_only_writers) {
   RowsFile* const file = file_of(btree);
   if (file == NULL) return NATIVE(sqlite3BtreeRollback)(btree, trip_code, trips_only_writers);
+  // The error that ends a transaction is shown too.
+  const RowsSession* const session = file->session;
+  if (session->running != NULL && !session->has_lost && !rolls_all_back(session->running, NULL))
+    await_durable(file);
   if (trip_code != SQLITE_OK) rows_trip_cursors(file->store, trip_code, trips_only_writers);
   if (btree->inTrans != TRANS_NONE && has_queries(btree) &&
       (rows_access(file->store) == ROWS_NO_ACCESS || rows_keep_only_view(file->store) != SQLITE_OK)) {

@@ -10,7 +10,9 @@ namespace {
 using namespace wharf;
 using sqlite_rows::Refusal;
 
-int guarded(RowsStore& store, const auto& call) {
+constexpr size_t spare_cursors_max = 8;
+
+int guarded_as_it_is(RowsStore& store, const auto& call) {
   return sqlite::guarded(SQLITE_IOERR, [&] {
     store.message.clear();
     try {
@@ -20,11 +22,21 @@ int guarded(RowsStore& store, const auto& call) {
       return refusal.code();
     } catch (const Error& error) {
       if (error.code() == Errc::conflict) return SQLITE_BUSY_SNAPSHOT;
+      // Where any host may write, a failover is one more conflict.
+      if (error.code() == Errc::not_primary && store.view().has_other_hosts()) return SQLITE_BUSY_SNAPSHOT;
       if (error.code() == Errc::interrupted) return SQLITE_BUSY;  // the busy timeout is up
       store.message = error.what();
       throw;
     }
   });
+}
+
+int guarded(RowsStore& store, const auto& call) {
+  return guarded_as_it_is(store, [&] { store.store_patches(), call(); });
+}
+
+int guarded_write(RowsCursor& cursor, const auto& write) {
+  return guarded(cursor.owner, [&] { cursor.owner.count_write(), write(); });
 }
 
 Bytes bytes_at(const void* start, size_t size) {
@@ -46,8 +58,8 @@ RowsAccess rows_access(const RowsStore* store) {
   return store->view().access();
 }
 
-int rows_begin(RowsStore* store, RowsAccess access) {
-  return guarded(*store, [&] { store->begin(access); });
+int rows_begin(RowsStore* store, RowsAccess access, int is_replay) {
+  return guarded(*store, [&] { store->begin(access, is_replay != 0); });
 }
 
 int rows_take_turn(RowsStore* store) {
@@ -79,6 +91,72 @@ void rows_end(RowsStore* store) {
   store->end();
 }
 
+int rows_set_kind(RowsStore* store, uint64_t kind) {
+  return guarded(*store, [&] { store->view().set_kind(kind); });
+}
+
+int rows_note_step(RowsStore* store, uint64_t code) {
+  return guarded(*store, [&] { store->view().note_step(code); });
+}
+
+int rows_mark(RowsStore* store) {
+  return guarded(*store, [&] { store->mark(); });
+}
+
+int rows_secure(RowsStore* store, int* is_current) {
+  return guarded(*store, [&] { *is_current = store->view().secure() ? 1 : 0; });
+}
+
+int rows_retract(RowsStore* store, int* has_advanced) {
+  return guarded(*store, [&] { *has_advanced = store->retract() ? 1 : 0; });
+}
+
+int rows_await_durable(RowsStore* store) {
+  return guarded(*store, [&] { store->view().await_durable(); });
+}
+
+void rows_keep_locks(RowsStore* store, int keeps) {
+  if (!store->view().has_kept_locks()) return store->view().keep_locks(keeps != 0);  // it only sets a flag
+  const InCall in_call;
+  store->view().keep_locks(keeps != 0);
+}
+
+// These two fail only in a forked child, as does the next call that matters.
+void rows_note_repeat(RowsStore* store, int showed_the_same) {
+  guarded(*store, [&] { store->view().note_repeat(showed_the_same != 0); });
+}
+
+int rows_is_steady(RowsStore* store) {
+  bool is_steady = false;
+  guarded(*store, [&] { is_steady = store->view().is_steady(); });
+  return is_steady ? 1 : 0;
+}
+
+int rows_next_rowid(RowsStore* store, uint32_t tree, const int64_t* floor, int64_t* rowid, int* has_chosen) {
+  return guarded(*store, [&] {
+    const std::optional<int64_t> next = store->rowids().next(
+        store->tree_to_write(tree, 0).table, floor != nullptr ? std::optional(*floor) : std::nullopt);
+    *rowid = next.value_or(0);
+    *has_chosen = next ? 1 : 0;
+  });
+}
+
+int rows_has_drawn_in_order(RowsStore* store) {
+  return store->rowids().has_drawn_in_order() ? 1 : 0;
+}
+
+int rows_open_sequences(RowsStore* store, uint32_t tree, int is_autoincrement) {
+  return guarded(*store, [&] { store->open_sequences(tree, is_autoincrement != 0); });
+}
+
+int rows_note_sequence_write(RowsStore* store, int64_t rowid) {
+  return guarded(*store, [&] { store->rowids().note_sequence_write(rowid); });
+}
+
+int rows_note_use_of_id(RowsStore* store, int64_t rowid) {
+  return guarded(*store, [&] { store->rowids().note_use_of_id(rowid); });
+}
+
 uint32_t rows_meta(const RowsStore* store, int index) {
   return store->head().meta[index];
 }
@@ -103,8 +181,11 @@ int rows_drop_tree(RowsStore* store, uint32_t tree) {
   return guarded(*store, [&] { store->drop_tree(tree); });
 }
 
-int rows_count_tree(RowsStore* store, uint32_t tree, int64_t* count) {
-  return guarded(*store, [&] { *count = store->count_rows(tree); });
+int rows_count_tree(RowsStore* store, uint32_t tree, const volatile int* is_interrupted, int64_t* count) {
+  const auto go_on = [&] {
+    if (__atomic_load_n(is_interrupted, __ATOMIC_RELAXED) != 0) throw Refusal("", SQLITE_INTERRUPT);
+  };
+  return guarded(*store, [&] { *count = store->count_rows(tree, go_on); });
 }
 
 int rows_clear_tree(RowsStore* store, uint32_t tree) {
@@ -118,12 +199,21 @@ void rows_trip_cursors(RowsStore* store, int code, int only_writers) {
 
 int rows_open_cursor(RowsStore* store, uint32_t tree, const RowsIndex* index, int writes,
                      RowsCursor** cursor) {
-  return guarded(*store, [&] { *cursor = new RowsCursor(*store, tree, index, writes != 0); });
+  return guarded(*store, [&] {
+    auto& spares = store->spare_cursors;
+    spares.reserve(spare_cursors_max);
+    if (spares.empty()) spares.push_back(std::make_unique<RowsCursor>(*store));
+    spares.back()->open(tree, index, writes != 0);
+    *cursor = spares.back().release();
+    spares.pop_back();
+  });
 }
 
 void rows_close_cursor(RowsCursor* cursor) {
   const InCall in_call;
-  delete cursor;
+  std::unique_ptr<RowsCursor> owned(cursor);
+  auto& spares = cursor->owner.spare_cursors;
+  if (cursor->close() && spares.size() < spare_cursors_max) spares.push_back(std::move(owned));
 }
 
 const RowsPosition* rows_position(const RowsCursor* cursor) {
@@ -146,6 +236,7 @@ int rows_seek_edge(RowsCursor* cursor, int is_last) {
 }
 
 int rows_step(RowsCursor* cursor, int is_backward) {
+  if (cursor->try_step(is_backward != 0)) return SQLITE_OK;
   return guarded(cursor->owner, [&] { cursor->step(is_backward != 0); });
 }
 
@@ -158,19 +249,15 @@ void rows_forget_place(RowsCursor* cursor) {
 }
 
 int rows_put_row(RowsCursor* cursor, int64_t rowid, const void* record, size_t size, size_t zeros) {
-  return guarded(cursor->owner, [&] {
-    std::string whole(bytes_at(record, size));
-    whole.resize(size + zeros);
-    cursor->put_row(rowid, std::move(whole));
-  });
+  return guarded_write(*cursor, [&] { cursor->put_row(rowid, bytes_at(record, size), zeros); });
 }
 
 int rows_put_entry(RowsCursor* cursor, const void* record, size_t size) {
-  return guarded(cursor->owner, [&] { cursor->put_entry(bytes_at(record, size)); });
+  return guarded_write(*cursor, [&] { cursor->put_entry(bytes_at(record, size)); });
 }
 
 int rows_erase(RowsCursor* cursor) {
-  return guarded(cursor->owner, [&] { cursor->erase(); });
+  return guarded_write(*cursor, [&] { cursor->erase(); });
 }
 
 void rows_pin(RowsCursor* cursor, int is_pinned) {
@@ -182,5 +269,9 @@ void rows_serve_blob(RowsCursor* cursor) {
 }
 
 int rows_patch(RowsCursor* cursor, size_t offset, const void* bytes, size_t size) {
-  return guarded(cursor->owner, [&] { cursor->patch(offset, bytes_at(bytes, size)); });
+  return guarded_as_it_is(cursor->owner, [&] { cursor->patch(offset, bytes_at(bytes, size)); });
+}
+
+int rows_store_patches(RowsStore* store) {
+  return guarded(*store, [] {});
 }

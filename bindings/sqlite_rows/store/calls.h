@@ -34,12 +34,13 @@ typedef enum RowsAccess {
   ROWS_SNAPSHOT,    // only reads
   ROWS_OPTIMISTIC,  // runs beside others, and its commit may be refused
   ROWS_EXCLUSIVE,   // has the turn, so no other commit is made until it ends
+  ROWS_UNDECIDED,   // only for rows_begin: optimistic, unless that would keep a standby from reading locally
 } RowsAccess;
 
 RowsAccess rows_access(const RowsStore* store);
 // Where it cannot write, as on a standby, ROWS_OPTIMISTIC gives a snapshot.
-int rows_begin(RowsStore* store, RowsAccess access);
-// Makes it exclusive. SQLITE_BUSY_SNAPSHOT if what it has read may be out of date. After any failure it is as it was.
+int rows_begin(RowsStore* store, RowsAccess access, int is_replay);
+// Makes it exclusive. SQLITE_BUSY_SNAPSHOT if what it has read is out of date. After any failure it is as it was.
 int rows_take_turn(RowsStore* store);
 // Opens savepoints until there are that many, after the one that marks the start. Call it before the first write.
 int rows_open_savepoints(RowsStore* store, int count);
@@ -51,6 +52,30 @@ int rows_commit(RowsStore* store, int keeps_view);
 // Undoes any writes and gives up the turn, but goes on reading.
 int rows_keep_only_view(RowsStore* store);
 void rows_end(RowsStore* store);
+
+// ---- Locks. See wharf/interactive.h. With no transaction, these do nothing ----
+
+int rows_set_kind(RowsStore* store, uint64_t kind);  // of this and later transactions, or 0
+int rows_note_step(RowsStore* store, uint64_t code);
+int rows_mark(RowsStore* store);
+int rows_secure(RowsStore* store, int* is_current);
+int rows_retract(RowsStore* store, int* has_advanced);  // and advance, if it can
+int rows_await_durable(RowsStore* store);
+// While this is on, a rollback keeps the locks for the next transaction, which begins on the newest commit. A commit that loses may
+// turn it on.
+void rows_keep_locks(RowsStore* store, int keeps);
+void rows_note_repeat(RowsStore* store, int showed_the_same);
+int rows_is_steady(RowsStore* store);
+
+// ---- Rowids. See rowids.h ----
+
+// `floor` is AUTOINCREMENT's, or null. It chooses none if the table has the highest that there is.
+int rows_next_rowid(RowsStore* store, uint32_t tree, const int64_t* floor, int64_t* rowid, int* has_chosen);
+int rows_has_drawn_in_order(RowsStore* store);
+// Before each cursor on sqlite_sequence is used, and before AUTOINCREMENT writes a row of it.
+int rows_open_sequences(RowsStore* store, uint32_t tree, int is_autoincrement);
+int rows_note_sequence_write(RowsStore* store, int64_t rowid);
+int rows_note_use_of_id(RowsStore* store, int64_t rowid);  // by any table with AUTOINCREMENT
 
 // ---- The header and the trees ----
 
@@ -65,7 +90,7 @@ uint32_t rows_data_version(const RowsStore* store);
 
 int rows_create_tree(RowsStore* store, uint32_t* tree);
 int rows_drop_tree(RowsStore* store, uint32_t tree);
-int rows_count_tree(RowsStore* store, uint32_t tree, int64_t* count);
+int rows_count_tree(RowsStore* store, uint32_t tree, const volatile int* is_interrupted, int64_t* count);
 int rows_clear_tree(RowsStore* store, uint32_t tree);
 // Every later call on those cursors fails with `code`.
 void rows_trip_cursors(RowsStore* store, int code, int only_writers);
@@ -142,6 +167,8 @@ void rows_pin(RowsCursor* cursor, int is_pinned);
 // A blob's cursor goes nowhere once its row is written in any other way than by rows_patch.
 void rows_serve_blob(RowsCursor* cursor);
 int rows_patch(RowsCursor* cursor, size_t offset, const void* bytes, size_t size);
+// Patches wait in their cursor until the next call that can fail. So make this one before a blob's cursor is closed.
+int rows_store_patches(RowsStore* store);
 
 #ifdef __cplusplus
 }

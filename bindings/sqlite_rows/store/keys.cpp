@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
-#include <list>
 
 namespace wharf::sqlite_rows {
 namespace {
@@ -47,14 +46,19 @@ void append_string(std::string& key, const Value& value, RowsCollation collation
   // Past a zero byte, NOCASE compares only the lengths.
   const Bytes compared = collation == ROWS_NOCASE ? bytes.substr(0, bytes.find('\0')) : bytes;
   key.push_back(static_cast<char>(value.type == SQLITE_TEXT ? text_tag : blob_tag));
-  for (const char byte : compared) {
-    key.push_back(collation == ROWS_NOCASE && byte >= 'A' && byte <= 'Z' ? static_cast<char>(byte | 0x20)
-                                                                         : byte);
-    if (byte == 0) key.push_back(escaped);
+  const size_t start = key.size();
+  Bytes rest = compared;
+  for (size_t zero = 0; (zero = rest.find('\0')) != Bytes::npos; rest.remove_prefix(zero + 1))
+    key.append(rest.substr(0, zero + 1)).push_back(escaped);
+  key.append(rest);
+  if (collation == ROWS_NOCASE) {
+    for (char& byte : std::span(key).subspan(start))
+      byte = byte >= 'A' && byte <= 'Z' ? static_cast<char>(byte | 0x20) : byte;
   }
   for (size_t left = bytes.size() - compared.size() + value.zeros; left > 0; --left)
     key.append({'\0', escaped});
-  key.append({'\0', ending});
+  key.push_back('\0');
+  key.push_back(ending);
 }
 
 void append_field(std::string& key, const Value& value, const RowsField& field) {
@@ -94,18 +98,18 @@ class KeyReader {
                                                : number(tag - zero_tag));
   }
 
-  // The value may point into this reader.
-  Value field() {
+  void copy_field(RecordWriter& record) {
     const uint8_t kind = tag();
-    if (kind == null_tag) return {.type = SQLITE_NULL};
-    if (kind == text_tag || kind == blob_tag) return string(kind == text_tag ? SQLITE_TEXT : SQLITE_BLOB);
+    if (kind == null_tag) return record.add({.type = SQLITE_NULL});
+    if (kind == text_tag || kind == blob_tag)
+      return record.add_bytes(kind == text_tag ? SQLITE_TEXT : SQLITE_BLOB, copy_string(record.body()));
     if (kind != below_integers_tag && kind != above_integers_tag) {
       const int64_t floor = integer(kind);
-      if (byte() == whole) return {.type = SQLITE_INTEGER, .integer = floor};
+      if (byte() == whole) return record.add({.type = SQLITE_INTEGER, .integer = floor});
     }
     const uint64_t bits = number(sizeof(double));
-    return {.type = SQLITE_FLOAT,
-            .real = std::bit_cast<double>((bits & sign_bit) != 0 ? bits ^ sign_bit : ~bits)};
+    record.add({.type = SQLITE_FLOAT,
+                .real = std::bit_cast<double>((bits & sign_bit) != 0 ? bits ^ sign_bit : ~bits)});
   }
 
  private:
@@ -125,16 +129,24 @@ class KeyReader {
     return higher_bits;
   }
 
-  Value string(int type) {
-    std::string& bytes = strings_.emplace_back();
-    for (uint8_t next = byte(); next != 0 || byte() != ending; next = byte())
-      bytes.push_back(static_cast<char>(next));
-    return {.type = type, .bytes = bytes.data(), .size = bytes.size()};
+  // Returns its size.
+  size_t copy_string(std::string& to) {
+    const size_t start = to.size();
+    do {
+      const size_t zero = rest_.find(static_cast<char>(inverted_));
+      if (zero == Bytes::npos) fail();
+      to.append(rest_.substr(0, zero + 1));
+      rest_.remove_prefix(zero + 1);
+    } while (byte() != ending);
+    to.pop_back();
+    if (inverted_ != 0) {
+      for (char& each : std::span(to).subspan(start)) each = static_cast<char>(~each);
+    }
+    return to.size() - start;
   }
 
   Bytes rest_;
   uint8_t inverted_ = 0;
-  std::list<std::string> strings_;
 };
 
 }  // namespace
@@ -145,25 +157,37 @@ std::string key_of_rowid(int64_t rowid) {
   return key;
 }
 
+void set_key_of_rowid(std::string& key, int64_t rowid) {
+  key.clear();
+  append_integer(key, rowid);
+}
+
 int64_t rowid_of_key(Bytes key) {
+  if (key.size() > 1 && key.size() <= 1 + sizeof(int64_t) &&
+      static_cast<uint8_t>(key[0]) == zero_tag + key.size() - 1) {
+    uint64_t rowid = 0;
+    for (const char byte : key.substr(1)) rowid = rowid << 8 | static_cast<uint8_t>(byte);
+    return static_cast<int64_t>(rowid);
+  }
   KeyReader reader(key);
   return reader.integer(reader.tag());
 }
 
-KeyPrefix key_of(std::span<const Value> values, std::span<const RowsField> fields, size_t key_fields) {
+KeyPrefix set_key(std::string& key, std::span<const Value> values, std::span<const RowsField> fields,
+                  size_t key_fields) {
   const auto leading = values.first(std::min(values.size(), key_fields));
   const bool has_null = std::ranges::count(leading, SQLITE_NULL, &Value::type) != 0;
   const size_t needed = has_null ? fields.size() : std::min(key_fields, fields.size());
-  KeyPrefix key{.fields = std::min(needed, values.size()), .is_whole = values.size() >= needed};
-  for (size_t index = 0; index < key.fields; ++index) append_field(key.bytes, values[index], fields[index]);
-  return key;
+  const KeyPrefix prefix{.fields = std::min(needed, values.size()), .is_whole = values.size() >= needed};
+  key.clear();
+  for (size_t index = 0; index < prefix.fields; ++index) append_field(key, values[index], fields[index]);
+  return prefix;
 }
 
-std::string record_of_key(Bytes key) {
-  KeyReader reader(key);
-  std::vector<Value> values;
-  while (!reader.is_done()) values.push_back(reader.field());
-  return record_of(values);
+void append_record_of_key(std::string& record, Bytes key, RecordWriter& writer) {
+  writer.start();
+  for (KeyReader reader(key); !reader.is_done();) reader.copy_field(writer);
+  writer.append_to(record);
 }
 
 }  // namespace wharf::sqlite_rows

@@ -13,19 +13,20 @@
 namespace wharf::sqlite_rows {
 
 std::string key_of_rowid(int64_t rowid);
+void set_key_of_rowid(std::string& key, int64_t rowid);
 int64_t rowid_of_key(Bytes key);
 
-// The key, or the start of the keys, for the first values of an entry.
+// What is known of the key, or the start of the keys, for the first values of an entry.
 struct KeyPrefix {
-  std::string bytes;
   size_t fields = 0;
   bool is_whole = false;  // so at most one entry has it
 };
 // A key has the first `key_fields`. If one of those is null it has all, since nulls may repeat in a unique index.
-KeyPrefix key_of(std::span<const Value> values, std::span<const RowsField> fields, size_t key_fields);
+KeyPrefix set_key(std::string& key, std::span<const Value> values, std::span<const RowsField> fields,
+                  size_t key_fields);
 
 // The record that a key spells. That is the entry's own, unless the key leaves something out: a field, a letter's case,
 // trailing spaces, or that a whole number is a real.
-std::string record_of_key(Bytes key);
+void append_record_of_key(std::string& record, Bytes key, RecordWriter& writer);
 
 }  // namespace wharf::sqlite_rows

@@ -1,8 +1,16 @@
 // The types that calls.h leaves opaque.
 #pragma once
 
+#include <memory>
+
 #include "sqlite_rows/store/store.h"
 #include "sqlite_rows/store/tree_cursor.h"
+
+struct RowsCursor : wharf::sqlite_rows::TreeCursor {
+  explicit RowsCursor(RowsStore& of_store);
+
+  RowsStore& owner;
+};
 
 struct RowsStore : wharf::sqlite_rows::Store {
   using Store::Store;
@@ -10,11 +18,7 @@ struct RowsStore : wharf::sqlite_rows::Store {
   std::string message;  // of the last failure
   int (*answer_pragma)(void* context, char** words) = nullptr;
   void* pragma_context = nullptr;
+  std::vector<std::unique_ptr<RowsCursor>> spare_cursors;  // which are closed
 };
 
-struct RowsCursor : wharf::sqlite_rows::TreeCursor {
-  RowsCursor(RowsStore& of_store, uint32_t tree, const RowsIndex* index, bool writes)
-      : TreeCursor(of_store, tree, index, writes), owner(of_store) {}
-
-  RowsStore& owner;
-};
+inline RowsCursor::RowsCursor(RowsStore& of_store) : TreeCursor(of_store), owner(of_store) {}

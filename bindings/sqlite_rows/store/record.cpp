@@ -55,10 +55,8 @@ Value take_value(uint64_t type, Bytes& body) {
 }
 
 // Returns its serial type.
-uint64_t append_value(std::string& body, const Value& value) {
+uint64_t append_scalar(std::string& body, const Value& value) {
   switch (value.type) {
-    case SQLITE_NULL:
-      return 0;
     case SQLITE_FLOAT:
       append_big_endian(body, std::bit_cast<uint64_t>(value.real), sizeof(double));
       return real_type;
@@ -72,8 +70,7 @@ uint64_t append_value(std::string& body, const Value& value) {
       return type;
     }
     default:
-      body.append(value.bytes, value.size);
-      return 2 * value.size + (value.type == SQLITE_TEXT ? first_text_type : first_blob_type);
+      return 0;
   }
 }
 
@@ -89,22 +86,38 @@ uint64_t big_endian(Bytes bytes) {
   return number;
 }
 
-std::vector<Value> values_of(Bytes record) {
+void read_values(Bytes record, std::vector<Value>& values) {
   Bytes rest = record;
   Bytes types = take(record, take_varint(rest));
   take_varint(types);
-  std::vector<Value> values;
+  values.clear();
   while (!types.empty()) values.push_back(take_value(take_varint(types), record));
+}
+
+std::vector<Value> values_of(Bytes record) {
+  std::vector<Value> values;
+  read_values(record, values);
   return values;
 }
 
-std::string record_of(std::span<const Value> values) {
-  std::string types, body, record;
-  for (const Value& value : values) append_varint(types, append_value(body, value));
-  size_t header_size = types.size() + 1;  // which counts its own bytes
-  while (header_size < types.size() + varint_size(header_size)) ++header_size;
+void RecordWriter::start() {
+  types_.clear();
+  body_.clear();
+}
+
+void RecordWriter::add(const Value& value) {
+  append_varint(types_, append_scalar(body_, value));
+}
+
+void RecordWriter::add_bytes(int type, size_t size) {
+  append_varint(types_, 2 * size + (type == SQLITE_TEXT ? first_text_type : first_blob_type));
+}
+
+void RecordWriter::append_to(std::string& record) const {
+  size_t header_size = types_.size() + 1;  // which counts its own bytes
+  while (header_size < types_.size() + varint_size(header_size)) ++header_size;
   append_varint(record, header_size);
-  return record.append(types).append(body);
+  record.append(types_).append(body_);
 }
 
 }  // namespace wharf::sqlite_rows

@@ -1,6 +1,8 @@
 #include "sqlite_rows/store/store.h"
 
+#include <algorithm>
 #include <random>
+#include <utility>
 
 #include "api/for_bindings.h"
 #include "sqlite_rows/store/entries.h"
@@ -11,12 +13,21 @@
 namespace wharf::sqlite_rows {
 namespace {
 
+constexpr uint64_t optimistic_writes_max = 1'000'000;  // whose reads take about 100 MB
+constexpr uint64_t optimistic_writes_min = 50'000;
+constexpr uint64_t memory_per_optimistic_write = 512;
 constexpr uint32_t schema_tree = 1;
 constexpr size_t schema_counter_index = 1;  // in the head's meta
-constexpr Bytes key_fields_key;             // before all entries of an index, and cleared with them
+constexpr Bytes key_fields_key;             // before all entries of an index
 
 std::string name_of(uint32_t tree) {
   return "sqlite.tree." + std::to_string(tree);
+}
+
+// It is a multiple of the least.
+uint64_t optimistic_writes() {
+  const uint64_t fit = usable_memory_bytes() / memory_per_optimistic_write;
+  return std::clamp(fit - fit % optimistic_writes_min, optimistic_writes_min, optimistic_writes_max);
 }
 
 uint64_t random_stamp() {
@@ -40,18 +51,31 @@ void Store::read_head() {
   const std::optional<Head> found = reader != nullptr ? Head::read(*reader, path_) : std::nullopt;
   has_head_ = found.has_value();
   head_ = found.value_or(Head{});
+  if (std::exchange(trees_stamp_, head_.schema_stamp) == head_.schema_stamp && trees_stamp_ != 0) return;
+  forget_trees();
+  trees_.clear();
 }
 
 void Store::forget_trees() noexcept {
   for (TreeCursor* const cursor : cursors_) cursor->note_new_view();
-  trees_.clear();
+  if (has_changed_trees_) trees_.clear();
 }
 
-void Store::begin(RowsAccess access) {
+void Store::store_cursors_patches() {
+  for (TreeCursor* const cursor : cursors_) cursor->store_patches();
+  has_patches_ = false;
+}
+
+void Store::begin(RowsAccess access, bool is_replay) {
   end();
   try {
+    const bool has_kept_locks = view_.has_kept_locks();
     view_.begin(access);
     read_head();
+    const bool is_many = head_.meta[ROWS_META_MANY_WRITERS] != 0;
+    if (is_many) view_.let_reader_move();
+    rowids_.begin(is_many, head_.schema_stamp, is_replay, has_kept_locks);
+    mark();
   } catch (...) {
     end();
     throw;
@@ -63,13 +87,51 @@ void Store::take_turn() {
   view_.take_turn();
 }
 
+// Otherwise its notes of what it has read would fill the memory.
+void Store::count_write() {
+  if (++writes_ % optimistic_writes_min != 0 || view_.access() != ROWS_OPTIMISTIC ||
+      writes_ != optimistic_writes())
+    return;
+  try {
+    take_turn();
+  } catch (const Error& error) {
+    if (error.code() == Errc::conflict || error.code() == Errc::busy || error.code() == Errc::interrupted)
+      return;
+    throw;
+  }
+  view_.await_durable();
+}
+
+void Store::mark() {
+  view_.mark();
+  rowids_.mark();
+}
+
+bool Store::retract() {
+  forget_trees();
+  const bool has_advanced = view_.retract();
+  read_head();
+  rowids_.retract();
+  return has_advanced;
+}
+
+void Store::open_sequences(uint32_t tree, bool is_autoincrement) {
+  if (is_autoincrement) return rowids_.open_sequences(tree_to_write(tree, 0).table);
+  if (view_.access() == ROWS_SNAPSHOT || rowids_.are_sequences_revealed()) return;
+  forget_trees();
+  rowids_.reveal_sequences();
+}
+
 void Store::roll_back_to(int savepoint) {
   forget_trees();
-  if (view_.roll_back_to(savepoint)) read_head();
+  if (!view_.roll_back_to(savepoint)) return;
+  read_head();
+  rowids_.after_rollback();
 }
 
 void Store::commit(bool keeps_view) {
   forget_trees();
+  rowids_.before_commit();
   view_.commit(keeps_view);
 }
 
@@ -80,6 +142,8 @@ void Store::keep_only_view() {
 
 void Store::end() noexcept {
   forget_trees();
+  has_changed_trees_ = false;
+  writes_ = 0;
   view_.end();
 }
 
@@ -87,6 +151,7 @@ void Store::end() noexcept {
 Transaction& Store::writer() {
   Transaction& transaction = view_.writer();
   if (has_head_) return transaction;
+  has_changed_trees_ = true;
   transaction.create_table(name_of(schema_tree));
   head_.meta[ROWS_META_LAST_TREE] = schema_tree;
   head_.write(transaction);
@@ -98,7 +163,8 @@ void Store::set_meta(size_t index, uint32_t value) {
   Transaction& transaction = writer();
   Head changed = head_;
   changed.meta.at(index) = value;
-  if (index == schema_counter_index) changed.schema_stamp = random_stamp();
+  // Ids that were drawn under one setting must not outlast a spell of the other.
+  if (index == schema_counter_index || index == ROWS_META_MANY_WRITERS) changed.schema_stamp = random_stamp();
   changed.write(transaction);
   head_ = changed;
 }
@@ -119,16 +185,24 @@ const Store::Tree* Store::find_tree(uint32_t number, bool is_index) {
   return &tree;
 }
 
+void Store::store_key_fields(Tree& tree, size_t key_fields) {
+  std::string count;
+  append_big_endian(count, key_fields, sizeof(uint16_t));
+  has_changed_trees_ = true;
+  writer().put(tree.table, key_fields_key, count);
+  tree.key_fields = key_fields;
+}
+
+// An index that is empty takes SQLite's count, as REINDEX needs. A new stamp makes other connections read that again.
 const Store::Tree& Store::tree_to_write(uint32_t number, size_t key_fields) {
   Transaction& transaction = writer();
-  find_tree(number, key_fields != 0);
-  Tree& tree = trees_.at(number);
-  if (tree.key_fields == 0 && key_fields != 0) {
-    std::string count;
-    append_big_endian(count, key_fields, sizeof(uint16_t));
-    transaction.put(tree.table, key_fields_key, count);
-    tree.key_fields = key_fields;
+  auto& tree = const_cast<Tree&>(*find_tree(number, key_fields != 0));
+  if (key_fields == 0 || tree.key_fields == key_fields) return tree;
+  if (tree.key_fields != 0) {
+    if (transaction.scan(tree.table, all_entries()).first()) return tree;
+    set_meta(schema_counter_index, head_.meta[schema_counter_index]);
   }
+  store_key_fields(tree, key_fields);
   return tree;
 }
 
@@ -138,6 +212,7 @@ uint32_t Store::create_tree() {
   const uint32_t number = head_.meta[ROWS_META_LAST_TREE] + 1;
   if (number == INT32_MAX)
     throw Refusal("this file has used all its numbers for tables; copy it with VACUUM INTO");
+  has_changed_trees_ = true;
   transaction.create_table(name_of(number));
   set_meta(ROWS_META_LAST_TREE, number);
   return number;
@@ -145,25 +220,25 @@ uint32_t Store::create_tree() {
 
 void Store::drop_tree(uint32_t number) {
   const Table table = tree_to_write(number, 0).table;
+  has_changed_trees_ = true;
   forget_trees();
   writer().drop_table(table);
 }
 
-int64_t Store::count_rows(uint32_t number) {
+int64_t Store::count_rows(uint32_t number, const std::function<void()>& go_on) {
   const Tree* const tree = find_tree(number, false);
   if (tree == nullptr) return 0;
-  int64_t count = 0;
   Cursor rows = view_.reader()->scan(tree->table, all_entries());
-  for (bool is_on_row = rows.first(); is_on_row; is_on_row = rows.next()) ++count;
-  return count;
+  return static_cast<int64_t>(wharf::count_rows(rows, go_on));
 }
 
 void Store::clear_tree(uint32_t number) {
   const Table table = tree_to_write(number, 0).table;
+  const std::optional<std::string> key_fields = writer().get(table, key_fields_key);
   for (TreeCursor* const cursor : cursors_) cursor->check_not_pinned_on(number);
   for (TreeCursor* const cursor : cursors_) cursor->note_write(number, std::nullopt, false);
   writer().erase(table, Range{});
-  trees_.erase(number);
+  if (key_fields) writer().put(table, key_fields_key, *key_fields);
 }
 
 }  // namespace wharf::sqlite_rows

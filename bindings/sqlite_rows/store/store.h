@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "sqlite_rows/store/head.h"
+#include "sqlite_rows/store/rowids.h"
 #include "sqlite_rows/store/view.h"
 
 namespace wharf::sqlite_rows {
@@ -17,8 +18,8 @@ class Store {
  public:
   struct Tree {
     Table table;
-    size_t key_fields =
-        0;  // of an index. Its first entry fixes that, since SQLite's own count follows NOT NULL
+    // Of an index. Its first entry fixes that, since SQLite's own count follows NOT NULL.
+    size_t key_fields = 0;
   };
 
   Store(const char* path, int flags);  // as xOpen got them
@@ -30,8 +31,14 @@ class Store {
   const View& view() const { return view_; }
   Layout layout() const;  // now, outside any transaction
 
-  void begin(RowsAccess access);
+  Rowids& rowids() { return rowids_; }
+
+  void begin(RowsAccess access, bool is_replay);
   void take_turn();
+  void count_write();  // before it. A huge transaction takes the turn
+  void mark();
+  bool retract();
+  void open_sequences(uint32_t tree, bool is_autoincrement);
   void roll_back_to(int savepoint);
   void commit(bool keeps_view);
   void keep_only_view();
@@ -46,23 +53,36 @@ class Store {
   const Tree& tree_to_write(uint32_t number, size_t key_fields);
   uint32_t create_tree();
   void drop_tree(uint32_t number);
-  int64_t count_rows(uint32_t number);
+  int64_t count_rows(uint32_t number, const std::function<void()>& go_on);  // which may throw
   void clear_tree(uint32_t number);
 
   std::vector<TreeCursor*>& cursors() { return cursors_; }
+  // A cursor may hold writes to a blob. They must be stored before anything else is done.
+  void note_patches() { has_patches_ = true; }
+  void store_patches() {
+    if (has_patches_) store_cursors_patches();
+  }
 
  private:
   void read_head();
   void forget_trees() noexcept;
   Transaction& writer();
+  void store_cursors_patches();
+  void store_key_fields(Tree& tree, size_t key_fields);
 
   std::string path_;
   sqlite::BusyHandler busy_handler_;
   sqlite::Handle handle_;
   View view_{handle_, busy_handler_};
+  Rowids rowids_{view_};
   Head head_;
   bool has_head_ = false;
-  std::map<uint32_t, Tree> trees_;  // those that this transaction has used
+  // Those that have been used. They hold for as long as the schema's stamp does, unless this transaction has changed one.
+  std::map<uint32_t, Tree> trees_;
+  uint64_t trees_stamp_ = 0;  // 0 until there is a schema
+  bool has_changed_trees_ = false;
+  bool has_patches_ = false;
+  uint64_t writes_ = 0;  // in this transaction
   std::vector<TreeCursor*> cursors_;
 };
 

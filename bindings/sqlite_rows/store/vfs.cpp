@@ -50,6 +50,7 @@ int control(RowsStore& store, int operation, void* argument) {
       std::memcpy(static_cast<void*>(&store.busy_handler()), argument, sizeof(sqlite::BusyHandler));
       return SQLITE_OK;
     case SQLITE_FCNTL_PRAGMA:
+      if (store.handle().answer_role(static_cast<char**>(argument))) return SQLITE_OK;
       if (store.answer_pragma == nullptr) return SQLITE_NOTFOUND;
       return store.answer_pragma(store.pragma_context, static_cast<char**>(argument));
     case sqlite::control_making_whole:

@@ -1,18 +1,25 @@
 // A connection's snapshot or transaction: how it begins, waits and ends. It knows nothing of what is stored.
 //
-// It only ever sees durable commits, so nothing that it reads needs a wait before it is shown.
+// It begins on durable commits, unless it has the turn. Once it has the turn or has moved on, it may see later ones, and
+// nothing that it reads may be shown before `secure` or `await_durable`.
 #pragma once
 
 #include <optional>
 #include <vector>
 
+#include "api/for_bindings.h"
 #include "sqlite/busy_handler.h"
+#include "sqlite/cluster_wait.h"
 #include "sqlite/handles.h"
 #include "sqlite_rows/store/calls.h"
+#include "wharf/interactive.h"
 
 namespace wharf::sqlite_rows {
 
-// The calls that are named like those of calls.h do what they say. The engine's cursors last until the next one of them.
+[[noreturn]] void fail_conflict();
+
+// The calls that are named like those of calls.h do what they say. The engine's cursors last until the next one of them that
+// ends, undoes or moves anything.
 class View {
  public:
   View(const sqlite::Handle& handle, const sqlite::BusyHandler& busy_handler)
@@ -20,31 +27,63 @@ class View {
 
   RowsAccess access() const { return access_; }
   Snapshot* reader();  // null for a file that has no bytes yet
-  Transaction& writer();
+  InteractiveTransaction& writer();
   uint32_t data_version() const { return data_version_; }
+
+  bool has_other_hosts() const;  // that write for this one
+  bool is_in_quorum() const;
 
   void begin(RowsAccess access);
   void take_turn();
   void open_savepoints(size_t count);
   void release(int savepoint);
   bool roll_back_to(int savepoint);  // false if nothing has been written since
+  // Locks and checks what it has used. After a conflict here, or in `catch_up`, it keeps its locks.
+  void prepare_commit();
+  void catch_up();  // with the newest commit
   void commit(bool keeps_view);
   void keep_only_view();
   void end() noexcept;
 
+  void set_kind(uint64_t kind);
+  void note_step(uint64_t code);
+  void let_reader_move();
+  void mark();
+  bool secure();
+  bool retract();
+  void await_durable();
+  void keep_locks(bool keeps);
+  bool has_kept_locks() const { return parked_.has_value(); }
+  void note_repeat(bool showed_the_same);
+  bool is_steady() { return transaction_ && transaction_->is_steady(); }
+
  private:
-  Transaction wait_for_turn();
-  std::optional<Transaction> try_begin_optimistic();
-  Ticket order(Transaction& transaction);
+  bool is_standby() const { return handle_.presumed_role() == Role::standby; }
+  std::chrono::nanoseconds more_time() const;
+  InteractiveTransaction adopt(Transaction begun);
+  InteractiveTransaction begin_transaction();
+  std::optional<InteractiveTransaction> try_begin_optimistic(bool will_write);
+  template <class Work>
+  auto waiting_for_turn(const Work& work);
+  InteractiveTransaction begin_in_turn();
+  void note_point();
+  Ticket commit_patiently(InteractiveTransaction& transaction);
   void become_reader(Snapshot snapshot);
 
   const sqlite::Handle& handle_;
   const sqlite::BusyHandler& busy_handler_;
+  sqlite::ClusterWait* cluster_wait_ = nullptr;  // while it waits for the turn
   RowsAccess access_ = ROWS_NO_ACCESS;
   std::optional<Snapshot> snapshot_;
-  std::optional<Transaction> transaction_;
+  std::optional<InteractiveTransaction> transaction_;
+  std::optional<InteractiveTransaction> parked_;  // between its rollback and its replay
+  std::optional<InteractiveTransaction> guard_;   // has all locks, for a turn on a standby
+  bool keeps_locks_ = false;
+  uint64_t kind_ = 0;
   std::vector<Savepoint> savepoints_;  // the first marks the start. There are none until it may write
-  std::optional<Point> known_;  // the last commit that the program could know of, with none unknown before it
+  size_t savepoints_at_mark_ = 0;
+  std::optional<DataVersion>
+      known_;  // what the program has seen. After its own commit, which may open one, it has no epoch
   uint32_t data_version_ = 0;
 };
 

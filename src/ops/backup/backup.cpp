@@ -54,15 +54,25 @@ BackupBase base_of(txn::Engine& engine, const BackupOptions& options) {
     const History history(region, *lane);
     const auto look = [&](bool lacks_feed) {
       const uint64_t seed = backup_token_seed(region.header().database_id, lacks_feed);
-      return is_of_cluster(region) ? find_backup_base(local_epoch(handle, now), seed, options.since)
-                                   : find_backup_base(history, seed, options.since);
+      if (!is_of_cluster(region)) {
+        const Handle::LanePtr newest = handle.lane();  // an onlooker's backup may end past what is durable
+        newest->pin(Start::ordered);
+        return find_backup_base(history, *newest, seed, options.since);
+      }
+      return is_listed_backup_token(region, options.since)
+                 ? find_backup_base(local_epoch(handle, now), seed, options.since)
+                 : std::nullopt;
+    };
+    const auto has_earlier_commit = [&] {
+      return options.point.number != 0 && history.find(options.point).fate == Fate::confirmed;
     };
     const auto find = [&] {
       base = look(false);
       if (base) return;
       base = look(true);
       if (base && options.with_feed) base->changes_from = no_position;
-      if (!base && (is_of_cluster(region) || history.has_forgotten_any())) base = {now};
+      if (!base && (is_of_cluster(region) || history.has_forgotten_any() || has_earlier_commit()))
+        base = {now};
     };
     if (caught(find, Errc::corrupt, Errc::io))
       base = {now};  // the backup fails later, unless cleanup mends that
@@ -97,10 +107,13 @@ uint64_t next_since(const Handle& handle, Lane& lane, TidyPages& pages, LogPosit
   // A lost page may be readable again by the next increment, which must then store it though it has not changed. And a
   // bulk load notes where it began by its own host's positions.
   const bool asks_for_all = may_lose_pages || (is_host && start_of_bulk_loads(pages));
-  return backup_token(
+  const uint64_t token = backup_token(
       is_host ? local_epoch(handle, position) : History(region, lane).epoch_of(lane.point().number),
       backup_token_seed(region.header().database_id, lacks_feed), position,
-      asks_for_all ? no_position : oldest_page_lacking(pages, meter));
+      asks_for_all ? no_position : oldest_page_lacking(pages, meter),
+      tree::nonce_of(lane, lane.point().number).value_or(0));
+  if (is_host) list_backup_token(region, token);
+  return token;
 }
 
 // A copy or an undo leaves a page alone if its bytes are right. So a page that the base left out, such as garbage or the feed's,
@@ -123,7 +136,7 @@ BackupHeader describe(const Handle& handle, Lane& lane, LogPosition position, ui
           .database_id = region.header().database_id,
           .position = number_of(position),
           .since = since,
-          .epoch = handle.files().view() ? 0 : epoch.tag,
+          .epoch = handle.files().view() ? 0 : lane.point_with_nonce().epoch,
           .history_end = {is_of_cluster(region) ? position : std::min(position, epoch.end), commit},
           .changes_from = stores_all ? no_position : base.changes_from};
 }
@@ -160,7 +173,8 @@ void try_to_write(txn::Engine& engine, const auto& work) {
   Handle& handle = engine.handle();
   const Deadline deadline = handle.deadline();
   const auto run = [&](txn::Engine& writer) {
-    const Handle::LanePtr own = writer.handle().lane();
+    // A cached page would hide the damage that cleanup is to mend.
+    const std::unique_ptr<Lane> own = writer.handle().cold_lane();
     handle.errors().attempt("cleanup.finish", [&] { work(writer, *own, deadline); });
   };
   if (!handle.options().read_only) return run(engine);
@@ -215,7 +229,8 @@ BackupInfo write_backup(txn::Engine& engine, const WriteBytes& output, const Bac
   const bool lacks_feed = feed::is_enabled(pages) && !options.with_feed;
   header.next_since = next_since(handle, *lane, pages, position, lacks_feed, options.allow_damage, meter);
   if (lacks_feed) pages.remove_feed(meter);
-  if (feed::is_enabled(pages)) header.database_version = fed_page_format_version;
+  if (feed::is_enabled(pages)) header.database_version += pages_with_feed;
+  if (tree::read_root_record(pages).nonces_from != 0) header.database_version += pages_with_nonces;
   Omissions omissions;
   Omissions* const allowed = options.allow_damage ? &omissions : nullptr;
   const std::vector<tree::Run> runs = find_runs_in_use(pages, meter, allowed);

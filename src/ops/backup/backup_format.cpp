@@ -106,10 +106,10 @@ bool BackupReader::next_backup() {
   }
   read_all(bytes.subspan(count));
   if (header_.version == 0 || header_.version > sparse_backup_version || header_.database_version == 0 ||
-      header_.database_version > fed_page_format_version) {
+      header_.database_version > page_format_version_max) {
     fail(Errc::incompatible, name_, "has backup format ", header_.version, " and page format ",
          header_.database_version, ", but this Wharf reads ", sparse_backup_version, " and ",
-         fed_page_format_version, "; upgrade Wharf");
+         page_format_version_max, "; upgrade Wharf");
   }
   if (header_.version == 1) {
     complete_old_header(header_);

@@ -21,8 +21,10 @@ namespace wharf::ops {
 inline constexpr std::array<char, 8> backup_magic = {'W', 'h', 'a', 'r', 'f', 'B', 'a', 'k'};
 inline constexpr uint32_t backup_version = 2;  // of one that stores every page
 inline constexpr uint32_t sparse_backup_version = 3;
-inline constexpr uint32_t page_format_version = 1;      // the tree's pages are the same in every file format
-inline constexpr uint32_t fed_page_format_version = 2;  // the same, with a feed
+inline constexpr uint32_t page_format_version = 1;  // the tree's pages are the same in every file format
+// Each is added to that if the pages have it.
+inline constexpr uint32_t pages_with_feed = 1, pages_with_nonces = 2;
+inline constexpr uint32_t page_format_version_max = page_format_version + pages_with_feed + pages_with_nonces;
 
 struct BackupHeader {
   uint64_t checksum;
@@ -43,6 +45,7 @@ struct BackupHeader {
   LogPoint history_end;      // its last commit, and how far that commit's epoch had got
   LogPosition changes_from;  // an increment needs a backup from this position or a later one under it
 
+  bool has(uint32_t pages_with) const { return ((database_version - page_format_version) & pages_with) != 0; }
   bool is_sparse() const { return version == sparse_backup_version; }
 };
 

@@ -111,8 +111,9 @@ class Restore {
       if (id < chain_.page_limit()) pages.blank(id);
     });
     reached("restore.has_pages");
-    target_.finish(chain_.page_limit(), last_.database_version == fed_page_format_version ? feed_feature : 0,
-                   origin_of(last_), {.history_end = last_.history_end});
+    const uint64_t features =
+        (last_.has(pages_with_feed) ? feed_feature : 0) | (last_.has(pages_with_nonces) ? nonces_feature : 0);
+    target_.finish(chain_.page_limit(), features, origin_of(last_), {.history_end = last_.history_end});
     return info_;
   }
 

@@ -449,7 +449,12 @@ class Compaction {
 // Another log may hold commits, so only the user can say that it may go.
 void refuse_leftovers(Database& database, const platform::File& main) {
   std::vector<Leftover> found;
-  main.errors().attempt("cleanup.compact", [&] { found = find_leftovers(database); });
+  try {
+    found = find_leftovers(database);
+  } catch (const Error& error) {
+    fail(error.code(), main.path(),
+         "was compacted, but files beside it may hold erased rows: ", error.what());
+  }
   if (found.empty()) return;
   std::string files;
   for (const auto& [path, kind] : found) {

@@ -167,7 +167,8 @@ class RootedPages final : public RawPages {
     unrecorded("a salvage reports what it could not read", [&] { witness = NoteFile::read(main_, log); });
     const bool whole = succeeds([&] {
       scanner.follow(std::bind_front(&RootedPages::index_record, this));
-      if (scanner.ends_unread() || scanner.ends_in_damage()) fail(Errc::corrupt, log.path(), "is damaged");
+      if (scanner.ends_unread() || scanner.ends_in_damage() || scanner.ends_in_rot())
+        fail(Errc::corrupt, log.path(), "is damaged");
       if (!header_) {
         if (!scanner.ends_with_file() && witness.durable <= scanner.end()) return;
         fail(Errc::corrupt, log.path(), "is cut short");

@@ -308,6 +308,7 @@ class Salvage {
     skip_tree(root.names_root);
     skip_tree(root.hidden_root);
     skip_tree(root.epochs_root);
+    skip_tree(root.nonces_root);
     skip_tree(root.volumes_root);
     skip_tree(root.fed_tables_root);
     const bool hidden_known = undamaged([&] {

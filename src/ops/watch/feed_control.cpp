@@ -128,7 +128,7 @@ class FeedControl {
       const FeedRetention usual;
       settings.keep_milliseconds = usual.age.count();
       settings.keep_bytes = usual.bytes;
-      feed::start_after(pages, txn::sign(lane_->committer(), handle_.options()));
+      feed::start_after(pages, txn::sign(lane_->committer(), handle_.options().label));
     }
     if (options.keep_age) settings.keep_milliseconds = options.keep_age->count();
     if (options.keep_bytes) settings.keep_bytes = *options.keep_bytes;
@@ -156,8 +156,8 @@ class FeedControl {
                      .table = table.value_or(""),
                      .detail = detail,
                      .all_tables = !table});
-        feed::append(pages, feed::FeedStore::read(pages), txn::sign(lane_->committer(), handle_.options()),
-                     {.events = event.bytes()});
+        feed::append(pages, feed::FeedStore::read(pages),
+                     txn::sign(lane_->committer(), handle_.options().label), {.events = event.bytes()});
       });
     }
   }

@@ -9,6 +9,7 @@
 //
 // A caller's position is only a number, which a copy or a restored file may have given out too. So a watch begins there only
 // if the log shows that this history has that very position. Otherwise it begins at no position, and a change is possible.
+// Two histories can also have the same one, so it sleeps only on a position that its own handle gave out (WatchStart).
 #include "ops/watch/watch.h"
 
 #include <algorithm>
@@ -385,8 +386,17 @@ LogPosition position_after(const Log& log, CommitNumber number) {
   return next && next->previous == number ? next->begin : no_position;
 }
 
-Change wait(Database& database, Position from, std::chrono::nanoseconds timeout, const auto& make_watch) {
+// Never GivenPositions::everyone.
+GivenPositions::Audience audience_of(Table table, const Range& keys) {
+  const KeyRange rows = txn::view_of(keys);
+  const uint64_t begun = checksum(ByteSpan(rows.begin), table.id);
+  return (rows.end ? checksum(ByteSpan(*rows.end), begun) : begun) | 1;
+}
+
+Change wait(Database& database, const WatchStart& start, std::chrono::nanoseconds timeout,
+            const auto& make_watch) {
   Handle& handle = Database::State::engine_behind(database).handle();
+  const Position from = start.position();
   if (is_token(from)) database.wait({from});
   const LogPosition after = position_for(database, from);
   txn::check_position(handle, after);
@@ -395,18 +405,35 @@ Change wait(Database& database, Position from, std::chrono::nanoseconds timeout,
   const std::unique_ptr<Watch> watch = make_watch(handle, after);
   for (;;) {
     handle.files().check_is_current();
-    const Change change = watch->catch_up();
-    if (change) return change;
+    const Change change = start.judge(watch->catch_up());
+    if (change) return start.give_out(change);
     if (deadline.interrupted()) deadline.check(handle.path(), "a change");
-    if (deadline.passed()) return change;
+    if (deadline.passed()) return start.give_out(change);
     const LogPosition seen{change.position};
     if (!watch->telltales().empty())  // this spares it the flushes that cannot concern it
       sleep_while_unchanged(handle.log().region(), watch->telltales(), seen, deadline.nap(abandoned_after));
-    if (!await_progress(handle, seen, deadline)) return change;
+    if (!await_progress(handle, seen, deadline)) return start.give_out(change);
   }
 }
 
 }  // namespace
+
+WatchStart::WatchStart(Handle& handle, Position after, Table table, const Range& keys)
+    : handle_(handle), after_(after), audience_(audience_of(table, keys)) {
+  const std::optional<GivenPositions::Audience> given_to =
+      is_token(after) ? GivenPositions::everyone : handle.given_positions().find(after, audience_);
+  is_doubtful_ = !given_to;
+  audience_ = given_to.value_or(audience_);
+}
+
+Change WatchStart::judge(Change found) const {
+  return !found && is_doubtful_ ? Change{Change::Kind::possible, found.position} : found;
+}
+
+Change WatchStart::give_out(Change answer) const {
+  handle_.given_positions().add(answer.position, audience_);
+  return answer;
+}
 
 std::unique_ptr<Watch> watch_commits(Handle& handle, LogPosition after) {
   return std::make_unique<CommitWatch>(handle, vouched_for(handle, after));
@@ -447,12 +474,14 @@ bool await_progress(Handle& handle, LogPosition seen, const Deadline& deadline) 
 }  // namespace ops
 
 Change wait_for_commit(Database& database, Position after, std::chrono::nanoseconds timeout) {
-  return ops::wait(database, after, timeout, ops::watch_commits);
+  const ops::WatchStart start(Database::State::engine_behind(database).handle(), after);
+  return ops::wait(database, start, timeout, ops::watch_commits);
 }
 
 Change wait_for_change(Database& database, Table table, const Range& keys, Position after,
                        std::chrono::nanoseconds timeout) {
-  return ops::wait(database, after, timeout, [&](Handle& handle, LogPosition from) {
+  const ops::WatchStart start(Database::State::engine_behind(database).handle(), after, table, keys);
+  return ops::wait(database, start, timeout, [&](Handle& handle, LogPosition from) {
     return ops::watch_rows(handle, table, keys, from);
   });
 }

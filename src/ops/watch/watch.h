@@ -27,6 +27,23 @@ class Watch {
   virtual void travel_light() {}
 };
 
+// The position or token from which a caller watches some rows, or with no table every commit.
+class WatchStart {
+ public:
+  WatchStart(Handle& handle, Position after, Table table = {}, const Range& keys = {});
+
+  Position position() const { return after_; }
+  // Makes a change possible where none was found, unless the caller is known to have seen this history at that position.
+  Change judge(Change found) const;
+  Change give_out(Change answer) const;  // so that the caller can go on from its position
+
+ private:
+  Handle& handle_;
+  Position after_;
+  GivenPositions::Audience audience_;
+  bool is_doubtful_ = true;
+};
+
 // `after` must be confirmed.
 std::unique_ptr<Watch> watch_commits(Handle& handle, LogPosition after);
 std::unique_ptr<Watch> watch_rows(Handle& handle, Table table, const Range& keys, LogPosition after);

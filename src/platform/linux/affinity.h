@@ -13,6 +13,7 @@ namespace wharf::platform {
 void allow_binding();
 
 // Those of the calling thread, but for our own binding.
+std::optional<cpu_set_t> allowed_cores();
 int count_allowed_cores();
 
 // Where to start a thread, if not on the caller's own cores. A real-time thread that never sleeps lets no other run

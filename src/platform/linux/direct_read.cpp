@@ -34,18 +34,18 @@ bool compare_directly(int descriptor, uint64_t offset, ByteSpan bytes, const aut
          std::equal(bytes.begin(), bytes.end(), blocks + lead);
 }
 
-// False if the read fails. File::read would then drop the cache, which may have the only copy.
-bool reads_directly_as(const File& file, int descriptor, uint64_t offset, ByteSpan bytes) {
+}  // namespace
+
+// File::read would drop the cache after a failure, and that may have the only copy.
+bool File::reads_directly_as(uint64_t offset, ByteSpan bytes) const {
   bool is_same = bytes.empty();
-  const auto read = std::bind_front(&File::read_unchecked, &file);
+  const auto read = std::bind_front(&File::read_unchecked, this);
   if (!is_same)
     unrecorded(
-        "the caller writes the bytes again",
-        [&] { is_same = compare_directly(descriptor, offset, bytes, read); }, Errc::io);
+        "the disk then counts as lacking them",
+        [&] { is_same = compare_directly(descriptor_, offset, bytes, read); }, Errc::io);
   return is_same;
 }
-
-}  // namespace
 
 bool File::try_sync() const {
   description_->descriptor_for_reading(path_);  // syncing another file would harm only the answer
@@ -58,11 +58,12 @@ bool File::is_on_disk(uint64_t offset, ByteSpan bytes) const {
   return compare_directly(descriptor_, offset, bytes, std::bind_front(&File::read, this));
 }
 
-std::vector<ByteRange> File::cached_ranges() const {
+std::vector<ByteRange> File::cached_ranges(ByteRange whole) const {
   constexpr uint64_t step = 4 << 20, page_bytes_min = 4 << 10;
   const bool may_ask = !has_call_filter();
   std::vector<ByteRange> ranges;
-  for (uint64_t offset = 0, end = round_up(status().size, page_bytes_min); offset < end; offset += step) {
+  for (uint64_t offset = whole.offset, end = round_up(whole.end(), page_bytes_min); offset < end;
+       offset += step) {
     const uint64_t size = std::min(step, end - offset);
     std::array<unsigned char, step / page_bytes_min> states{};
     bool is_known = false;
@@ -96,11 +97,10 @@ bool File::rewrite_what_the_disk_lacks(ByteRange range) const {
   bool has_written = false;
   for (uint64_t offset = range.offset; offset < end; offset += buffer.size()) {
     const size_t size = std::min<uint64_t>(buffer.size(), end - offset);
-    if (const auto all = cached(offset, size); all && reads_directly_as(*this, descriptor_, offset, *all))
-      continue;
+    if (const auto all = cached(offset, size); all && reads_directly_as(offset, *all)) continue;
     for (uint64_t at = offset; at < offset + size; at += block_bytes) {
       const std::optional<ByteSpan> block = cached(at, block_bytes);
-      if (!block || reads_directly_as(*this, descriptor_, at, *block)) continue;
+      if (!block || reads_directly_as(at, *block)) continue;
       write(at, *block);
       has_written = true;
     }

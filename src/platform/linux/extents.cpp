@@ -16,20 +16,40 @@
 namespace wharf::platform {
 namespace {
 
-// False if the system will not say.
-bool is_ext4_with_no_journal(int descriptor) {
+// Where ext4 tells of the file's mount. Empty on any other file system.
+std::filesystem::path ext4_folder(int descriptor) {
   struct statfs mount {};
   struct stat status {};
   if (fstatfs(descriptor, &mount) != 0 || mount.f_type != EXT4_SUPER_MAGIC || fstat(descriptor, &status) != 0)
-    return false;
+    return {};
   std::error_code hidden;
   const std::filesystem::path disk = std::filesystem::read_symlink(
       concat("/sys/dev/block/", major(status.st_dev), ":", minor(status.st_dev)), hidden);
-  return start_of_proc_file(("/sys/fs/ext4" / disk.filename() / "journal_task").c_str())
-      .starts_with("<none>");
+  return "/sys/fs/ext4" / disk.filename();
+}
+
+// False if the system will not say.
+bool is_ext4_with_no_journal(int descriptor) {
+  const std::filesystem::path folder = ext4_folder(descriptor);
+  return !folder.empty() && start_of_proc_file((folder / "journal_task").c_str()).starts_with("<none>");
 }
 
 }  // namespace
+
+// Since Linux 5.9 ext4 counts what it has to say, even if that is not printed. It warns of a write that the disk refused, before
+// any sync can hear of it, and has a message or an error for one that it could not place. Each mount counts from 0, in a new folder.
+uint64_t File::write_failures_digest() const {
+  const std::filesystem::path folder = ext4_folder(checked_descriptor());
+  struct stat status {};
+  if (folder.empty() || stat(folder.c_str(), &status) != 0) return 0;
+  std::string counts;
+  for (const char* name : {"warning_count", "msg_count", "errors_count"}) {
+    const std::string count = start_of_proc_file((folder / name).c_str());
+    if (count.empty()) return 0;
+    counts += count;
+  }
+  return checksum(counts, status.st_ino);
+}
 
 // An inode holds four extents, and takes them back from the block once they fit again. So five lone blocks stay allocated,
 // past where a small file ends. They are no further out, since e2fsck may lengthen the file to the last of them.

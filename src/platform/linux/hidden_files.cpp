@@ -46,21 +46,28 @@ std::optional<Path> find_deleted_database(const Path& path, FileIdentity main, u
   hidden->were_deleted = true;
   if (!hidden->proc.open([] { return open("/proc", O_PATH | O_DIRECTORY | O_CLOEXEC); })) return std::nullopt;
   const std::string log = concat(path.name(), "-commits");
-  std::error_code error;
-  for (fs::directory_iterator entry(concat("/proc/", process, "/fd"), error);
-       entry != fs::directory_iterator(); entry.increment(error)) {
-    const fs::path& link = entry->path();
-    const std::optional<FileStatus> status = status_of(AT_FDCWD, link.c_str(), Links::follow);
-    if (!status || status->links != 0) continue;
-    const bool is_main = status->identity == main;
-    if (!is_main && fs::read_symlink(link, error).filename() != log + " (deleted)") continue;
-    Description& file =
-        hidden->files.try_emplace(is_main ? std::string(path.name()) : log, Description::InChild::open)
-            .first->second;
-    if (!file.is_open()) file.open([&] { return open(link.c_str(), O_PATH | O_CLOEXEC); });
-    if (file.identity() != status->identity) return std::nullopt;
-  }
-  if (hidden->files.size() != 2) return std::nullopt;
+  const auto adopt = [&](const std::string& name, const auto& is_wanted) {
+    std::optional<fs::path> had_name;
+    std::error_code error;
+    for (fs::directory_iterator entry(concat("/proc/", process, "/fd"), error);
+         entry != fs::directory_iterator(); entry.increment(error)) {
+      const fs::path& link = entry->path();
+      const std::optional<FileStatus> status = status_of(AT_FDCWD, link.c_str(), Links::follow);
+      const fs::path target = fs::read_symlink(link, error);
+      if (!status || status->links != 0 || !is_wanted(status->identity, target)) continue;
+      Description& file = hidden->files.try_emplace(name, Description::InChild::open).first->second;
+      if (!file.is_open()) file.open([&] { return open(link.c_str(), O_PATH | O_CLOEXEC); });
+      if (file.identity() != status->identity) return std::optional<fs::path>();
+      had_name = target;
+    }
+    return had_name;
+  };
+  const std::optional<fs::path> main_name = adopt(
+      std::string(path.name()), [&](FileIdentity identity, const fs::path&) { return identity == main; });
+  if (!main_name || !adopt(log, [&](FileIdentity, const fs::path& target) {
+        return target == main_name->parent_path() / (log + " (deleted)");
+      }))
+    return std::nullopt;
   Path found = path;
   found.hidden_ = hidden;
   return found;

@@ -21,10 +21,11 @@ namespace {
 
 constexpr int64_t request_bytes_min = 4096;
 constexpr uint64_t busy_calls = 500;
+constexpr Nanos stops_remembered_for = 300 * second;
 constexpr Nanos seldom_slack = 30 * second;
 
-std::string text_of(const std::string& path) {
-  std::string text(4096, '\0');
+std::string text_of(const std::string& path, size_t bytes_max = 4096) {
+  std::string text(bytes_max, '\0');
   const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
   const ssize_t size = descriptor < 0 ? 0 : read(descriptor, text.data(), text.size());
   if (descriptor >= 0) close(descriptor);
@@ -35,6 +36,7 @@ std::string text_of(const std::string& path) {
 struct CpuLimit {
   int64_t quota_us = 0;
   int64_t period_us = 1;
+  std::string folder{};
 
   double cores() const { return static_cast<double>(quota_us) / static_cast<double>(period_us); }
 };
@@ -44,7 +46,7 @@ std::optional<CpuLimit> limit_in(const std::string& folder, bool version_2) {
   std::istringstream numbers(version_2 ? text_of(folder + "/cpu.max")
                                        : text_of(folder + "/cpu.cfs_quota_us") +
                                              text_of(folder + "/cpu.cfs_period_us"));
-  CpuLimit limit;
+  CpuLimit limit{.folder = folder};
   if (numbers >> limit.quota_us >> limit.period_us && limit.quota_us > 0 && limit.period_us > 0) return limit;
   return std::nullopt;
 }
@@ -90,7 +92,20 @@ std::string disk_of(int descriptor) {
 struct Processors {
   std::atomic<int> usable = 0;
   std::atomic<Nanos> quota = 0;
+  std::atomic<bool> is_rationed = false;  // by a limit below its cores
+  std::atomic<int64_t> stops = -1;        // as its group has counted them
+  std::atomic<Nanos> calm_at = 0;         // when the last of those will be forgotten
 };
+
+void note_stops(Processors& known, const CpuLimit& limit, Nanos time) {
+  constexpr std::string_view label = "nr_throttled ";
+  const std::string figures = text_of(limit.folder + "/cpu.stat");
+  const size_t at = figures.find(label);
+  int64_t stops = 0;
+  if (at != std::string::npos) std::istringstream(figures.substr(at + label.size())) >> stops;
+  if (const int64_t before = known.stops.exchange(stops); before >= 0 && stops > before)
+    known.calm_at = time + stops_remembered_for;
+}
 
 // Asking takes as long as several commits. A process that makes few calls, as each of a thousand does, uses little
 // processor time, so it asks seldom.
@@ -110,6 +125,8 @@ const Processors& processors(bool is_busy) noexcept {
       const double allowed = count_allowed_cores();
       known.usable = static_cast<int>(limit ? std::min(allowed, limit->cores()) : allowed);
       known.quota = limit && limit->cores() < 1 ? limit->quota_us * microsecond : 0;
+      known.is_rationed = limit && limit->cores() < allowed;
+      if (known.is_rationed) note_stops(known, *limit, time);
     } catch (const std::bad_alloc&) {
       known.usable = 0;
     }
@@ -201,6 +218,34 @@ uint64_t memory_limit() {
 
 int usable_cores() noexcept {
   return processors(false).usable;
+}
+
+bool is_rationed_below(int cores) noexcept {
+  const Processors& known = processors(false);
+  return known.is_rationed && (known.usable < cores || now() < known.calm_at);
+}
+
+// A core's line is "cpuN USER NICE SYSTEM IDLE IOWAIT ...", and they follow one line of sums.
+std::optional<Nanos> idle_time() noexcept try {
+  const Uncancellable uncancellable;
+  const std::optional<cpu_set_t> cores = allowed_cores();
+  std::istringstream lines(text_of("/proc/stat", 64 << 10));
+  int counted = 0;
+  int64_t ticks = 0;
+  for (std::string line; cores && std::getline(lines, line) && line.starts_with("cpu");) {
+    int64_t core = 0, busy = 0, idle = 0, waiting = 0;
+    if (line.starts_with("cpu ") ||
+        !(std::istringstream(line.substr(3)) >> core >> busy >> busy >> busy >> idle >> waiting) ||
+        !CPU_ISSET(core, &*cores))
+      continue;
+    ++counted;
+    ticks += idle + waiting;
+  }
+  // A sandbox may show other cores than the real ones, or no times at all.
+  if (!cores || counted != CPU_COUNT(&*cores) || ticks == 0) return std::nullopt;
+  return ticks * (second / sysconf(_SC_CLK_TCK));
+} catch (const std::bad_alloc&) {
+  return std::nullopt;
 }
 
 std::optional<Nanos> cpu_quota() noexcept {

@@ -212,6 +212,16 @@ struct Birth {
   }
 };
 
+// A first thread that has ended before the others shows as a zombie, and so says nothing.
+std::optional<bool> is_paused(int process_id) {
+  const std::string status = start_of_proc_file(concat("/proc/", process_id, "/stat").c_str());
+  const size_t state = status.rfind(") ");
+  if (state == std::string::npos || status[state + 2] == 'Z') return std::nullopt;
+  if (status[state + 2] != 'T' && status[state + 2] != 't') return false;
+  if (start_of_proc_file("/proc/self/stat").starts_with(concat(getpid(), " "))) return true;
+  return std::nullopt;
+}
+
 // The flags are the seventh field after the program's name, which may hold anything.
 bool is_running(int process_id) {
   constexpr uint64_t exiting = 4;

@@ -205,8 +205,9 @@ std::optional<uint64_t> proof_byte(int reply) {
 Lodge::Held::Held(BareDescriptor copy, std::shared_ptr<Description> original)
     : own(std::move(copy)), shared(own.number() < 0 ? std::move(original) : nullptr) {}
 
-Lodge::Lodge(std::shared_ptr<Description> main, std::shared_ptr<Description> memory, const Path& name)
-    : porter_(Porter::of_this_process(name)), main_identity_(main->identity()) {
+Lodge::Lodge(std::shared_ptr<Description> main, std::shared_ptr<Description> memory, const Tripwire& tripwire,
+             const Path& name)
+    : porter_(Porter::of_this_process(name)), main_identity_(main->identity()), tripwire_(tripwire) {
   const auto hold = [&](Message& copies) {
     main_ = {std::move(copies.files[0]), main};
     memory_ = {std::move(copies.files[1]), memory};
@@ -360,7 +361,9 @@ void Lodge::answer() {
   const auto lock = byte ? bare_lock(main_.number(), F_OFD_GETLK, F_RDLCK, {*byte, 1}) : std::nullopt;
   if (!lock || lock->l_type != F_WRLCK || static_cast<uint64_t>(lock->l_start) < Door::proof_bytes.offset)
     return;
-  if (request->word != asks_for_locks) {
+  if (request->word != asks_for_locks && tripwire_.is_tripped()) {
+    send_message(reply, request->word, {memory_.number()});
+  } else if (request->word != asks_for_locks) {
     const bool with_alarm = request->senders_files_max > 2 && alarm() >= 0;
     with_alarm ? send_message(reply, request->word, {memory_.number(), socket_.number(), alarm()})
                : send_message(reply, request->word, {memory_.number(), socket_.number()});

@@ -7,6 +7,7 @@
 #pragma once
 
 #include "platform/linux/sockets.h"
+#include "platform/tripwire.h"
 
 namespace wharf::platform {
 
@@ -15,6 +16,7 @@ std::optional<uint64_t> proof_byte(int reply);
 
 // The word of a request for parked locks. Any other asks for the memory and the socket, and for the alarm too if the
 // sender has room for that. A release that has none must still get the memory, to see why it cannot join.
+// The memory comes alone if the answerer's tripwire is tripped.
 //
 // A request carries one descriptor, its reply socket. Linux passes no more descriptors for a user who has over 1,024 in
 // queues, by the usual limits. So a request is sent only once a *probe*, which has none and gets no answer, has been read.
@@ -26,7 +28,8 @@ class Porter;
 class Lodge {
  public:
   // `main` is kept open, and `memory` is given to those who knock. It throws if no thread can do that.
-  Lodge(std::shared_ptr<Description> main, std::shared_ptr<Description> memory, const Path& name);
+  Lodge(std::shared_ptr<Description> main, std::shared_ptr<Description> memory, const Tripwire& tripwire,
+        const Path& name);
   Lodge(const Lodge&) = delete;
   Lodge& operator=(const Lodge&) = delete;
   ~Lodge();
@@ -75,6 +78,7 @@ class Lodge {
 
   std::shared_ptr<Porter> porter_;
   FileIdentity main_identity_;
+  const Tripwire& tripwire_;
   bool has_parked_ = false;
   std::atomic<const std::function<void()>*> on_ring_ = nullptr;
   // The rest are that thread's.

@@ -3,15 +3,20 @@
 #include <linux/futex.h>
 #include <pthread.h>
 #include <sched.h>
+#include <sys/auxv.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/random.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 #include <unistd.h>
+#if defined(__x86_64__)
+#include <cpuid.h>
+#endif
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <cerrno>
 #include <climits>
 #include <ctime>
@@ -165,6 +170,24 @@ uint64_t random_u64() {
     fail(Errc::io, "getentropy", std::generic_category().message(errno));
   }
   return value;
+}
+
+// A processor with no such instruction, or one that keeps failing, leaves the kernel's numbers and the clock's jitter.
+uint64_t processor_random() {
+  constexpr int tries_max = 10;
+  uint64_t value = 0;
+  bool is_drawn = false;
+#if defined(__x86_64__)
+  static std::atomic<uint32_t> features;  // a hypervisor takes tens of microseconds to tell them
+  if (uint32_t found = 0, other = 0; features == 0 && __get_cpuid(1, &other, &other, &found, &other) != 0)
+    features = found;
+  for (int left = (features & bit_RDRND) != 0 ? tries_max : 0; left > 0 && !is_drawn; --left)
+    asm volatile("rdrand %0" : "=r"(value), "=@ccc"(is_drawn));
+#elif defined(__aarch64__)
+  for (int left = (getauxval(AT_HWCAP2) & HWCAP2_RNG) != 0 ? tries_max : 0; left > 0 && !is_drawn; --left)
+    asm volatile("mrs %0, s3_3_c2_c4_0" : "=r"(value), "=@ccne"(is_drawn));
+#endif
+  return (is_drawn ? value : random_u64()) ^ static_cast<uint64_t>(uptime());
 }
 
 uint64_t bytes_from_disk() noexcept {

@@ -39,6 +39,27 @@ struct SweepState {
   Counter kept_bytes;
 };
 
+// commit/ticket_queue.h. All are hints, which any committer raises or rings.
+struct alignas(128) TicketQueueState {
+  struct Seat {
+    Atomic<uint64_t> counted_below;  // past the last of its tickets that has been counted
+    BellState bell;
+  };
+
+  Seat& seat_of(uint64_t ticket) { return seats[ticket % seats.size()]; }
+
+  Atomic<uint64_t> tickets, counted;
+  Atomic<uint32_t> wakings;
+  AtomicPair<> sighted;            // one more than `counted`, and the date at which a waiter first saw that
+  Atomic<uint32_t> other_wakings;  // of those who wait for zeros or checkpoints, at that moment
+  alignas(128) std::array<Seat, 4096> seats;
+};
+
+// commit/admission.h.
+struct AdmissionState {
+  TicketQueueState single, for_stints;
+};
+
 // checkpoint/.
 struct alignas(128) CheckpointState {
   AtomicPair<> turn_sighted;
@@ -55,6 +76,10 @@ struct alignas(128) CheckpointState {
       unplaced_bytes;  // a hint: what placers have left to the log since the last sweep, for want of another
   Counter placer_waits;       // a hint, from one placer to the next; see checkpoint/placer.h
   Atomic<uint64_t> features;  // each new root takes these on; see Handle::require_features
+  void require(uint64_t flags) {
+    for (uint64_t old; ((old = features.load()) & flags) != flags;)
+      features.compare_exchange(old, old | flags);
+  }
 };
 static_assert(sizeof(CheckpointState) == 256);
 

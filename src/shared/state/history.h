@@ -21,6 +21,15 @@ struct alignas(128) HistoryState {
   Atomic<uint64_t> clock_setting;
   Atomic<uint64_t> reseeds, device_events;  // platform/vm_generation.h, as of the last look
   Atomic<uint64_t> looked_at, reseeded_at;  // by the uptime
+
+  // commit/nonce_source.h.
+  Atomic<uint32_t> may_draw_nonces;  // a relay sets it once no host runs release 0.8
+};
+
+// The last tokens that a cluster's host has given to backups (history/backup_tokens.h). A backup takes a place, then stores.
+struct alignas(128) BackupTokens {
+  Atomic<uint64_t> taken;
+  std::array<Atomic<uint64_t>, 255> tokens;
 };
 
 // handle/death_watch.h.

@@ -14,6 +14,8 @@ struct alignas(128) LogState {
   // Every record before this is in the index. Only the last record can be missing from it, and whoever
   // builds on that record or flushes it installs it first.
   AtomicLogPoint indexed;
+  // The last generation that has logged all its old sectors (log/old_sectors.h). It is raised as that record is indexed.
+  Atomic<Generation> has_old_sectors;
   Counter records;        // ordered so far, roughly: each orderer adds its own, unless it dies first
   Counter padding_bytes;  // likewise, by the flusher that orders them
   Counter

@@ -22,19 +22,19 @@ struct alignas(128) MarkState {
   // flush, before it publishes. After a death, the next flush looks again.
   Atomic<uint32_t> has_guest, files_in_doubt;
   LeaseWord turn;  // to write the in-use mark, and then to allocate the main file's reserve
+  WaitState for_turn;
   // Raised before that generation is noted in the header. A death leaves the note behind by one. A recovery raises it
   // to an end that may be noted.
   Atomic<Generation> noted_generation;
   // The last period of the clock in which the files' rights were found right. A death leaves their times a period old.
   Atomic<uint64_t> tended_in;
+  // Where the marker has been since the file was last known to be no copy, or 0, and the last period in which changes were
+  // claimed (files/fresh_copy.h). A death after either costs the next first opener its cache.
+  Atomic<uint64_t> marker, claimed_in;
+  Atomic<uint64_t>
+      write_failures;  // which claims are sealed with. The first opener sets it while it is alone
   // Raised once a note of the log that goes so far has been synced. A death costs a second sync.
   Atomic<LogPosition> note_synced;
-  // Of the last two checkpoint steps, by the parity of their roots' serials (files/overwriting.h). The digest covers the root and the
-  // block's number, so a sample that is half stored, late or missing matches nothing.
-  struct Sample {
-    Atomic<uint64_t> block, digest;
-  };
-  std::array<Sample, 2> samples;
 };
 
 }  // namespace wharf

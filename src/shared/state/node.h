@@ -38,10 +38,16 @@ struct NodeState {
   BellState role_bell;
   Atomic<LogPosition> stalled_at;  // a hint: past a confirmed position at which a waiter has waited long
 
+  // txn/forward/outbox.h. Only the relay changes these. It sets the first once, to a StagedAt, before it sets the second.
+  Atomic<uint32_t> outbox;
+  Atomic<uint32_t> may_forward;
+
   // log/kept_segments.h. Anyone raises the first. The relay sets the second before the third.
   Atomic<Generation> kept_from;
   Atomic<Incarnation> holder;
   Atomic<Generation> held_from;
+  // Hints, one for each of the first few archivers: its incarnation, and the generation from which it holds the log, or 0.
+  std::array<AtomicPair<Incarnation, Generation>, 4> archivers;
   Atomic<uint32_t> was_compacted;  // so the last close is to leave no log. Every later record says so
 
   // log/node_record.h. The first to date a record sets it, so containers that are told different ids still agree.
@@ -77,6 +83,10 @@ struct NodeState {
 
   // checkpoint/quorum_room.h. A hint, from the relay: how many pages enough of the other voters have room for. 0 if it does not know.
   Counter quorum_pages_max;
+  Counter quorum_refusals;  // of commits for that, roughly, so that the relay can report them
+
+  // commit/write_gate.h. A hint, which any writer raises: past a confirmed position, and the date at which a commit was waiting behind that.
+  AtomicPair<LogPosition, int64_t> unanswered_since;
 };
 
 }  // namespace wharf

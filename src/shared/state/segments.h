@@ -21,6 +21,9 @@ struct Block {
   Atomic<uint64_t> stalled_at;           // a hint: that count, when a waiter last gave up
   Atomic<uint32_t> zeroed;               // written by the keeper. It only grows while the segment is in use
   Atomic<uint64_t> commit_bytes_before;  // a hint, from whoever sets out to take it; see log/kept_segments.h
+  // The keeper writes both before it counts the first zeros.
+  Atomic<uint64_t> sums;  // 0, or 1 more than where they lie among the staging buffers; see log/old_sectors.h
+  Atomic<Generation> damage_before_zeros;  // ResetState::damaged at that time
 };
 
 // log/segments.h.

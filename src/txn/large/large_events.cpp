@@ -122,7 +122,8 @@ bool LargeEvents::prepare(const View& now, const std::vector<size_t>& changed) {
 
 void LargeEvents::publish(PageEditor& pages) {
   if (plan_ == Plan::nothing) return;
-  const feed::Signature signature = sign(workspace_.lane().committer(), engine_.handle().options());
+  const feed::Signature signature =
+      sign(workspace_.lane().committer(), workspace_.writes().label(engine_.handle().options()));
   if (plan_ == Plan::restart_feed) return feed::start_after(pages, signature);
   if (unpublished_) unpublished_->spend(pages);
   feed::append(pages, feed_store_, signature,

@@ -264,7 +264,8 @@ void LayerSetWriter::abandon() noexcept {
 }
 
 uint64_t LayerSetWriter::amount_of(const Read& counter) const {
-  return workspace_.writes().find(counter.table)->rows.find(counter.begin)->amount;
+  WrittenRows::Found found;
+  return workspace_.writes().find(counter.table)->rows.find(counter.begin, found)->amount;
 }
 
 void LayerSetWriter::put_counter(PageEditor& pages, const Read& counter, const Sum& sum) const {

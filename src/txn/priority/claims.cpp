@@ -11,6 +11,7 @@ namespace {
 // 64 * 2 * 16 segments, which is half of what the shared file may grow by.
 constexpr uint64_t buffer_segments_max = 16;
 constexpr uint64_t size_bits_mask = 63;
+constexpr uint64_t seats_of_other_hosts = 0x0000'FFFF'FFFF'0000;
 
 // A seat that is being filled delays nobody, and a large buffer may take a while to allocate.
 constexpr platform::Nanos unready_duration = 10 * platform::second;
@@ -44,8 +45,11 @@ struct Claims::Shared {
     // When a waiter that would not outlast the claim first saw it. A stale or lost one ends a claim early or late.
     platform::Atomic<uint32_t> sighted;
     // Set by waiters, and cleared by whoever ends the claim. A lost wake-up costs one liveness_interval.
-    std::atomic<uint32_t> has_waiters;
-    std::atomic<uint32_t> slot;  // the holder's, for reports
+    std::atomic<uint8_t> has_waiters;
+    // The holder writes these three. The second is for reports, and the third is `long_claims_made` as of its granting.
+    std::atomic<Kind> kind;
+    std::atomic<uint16_t> slot;
+    std::atomic<uint32_t> granted_at;
     // These four and the keys are the holder's to write. Others may read a mix of two claims.
     platform::Counter began_at;
     platform::Counter duration;
@@ -55,6 +59,13 @@ struct Claims::Shared {
     // space exists. That space is never used for anything else, so a late write there spoils only a claim.
     platform::Atomic<uint64_t> buffer;
     platform::Counter thread;  // the holder's to write, like `owner`
+
+    bool comes_before(bool is_younger, std::optional<uint64_t> in_line_since) const {
+      const Kind own = kind.load(std::memory_order_relaxed);
+      if (!is_younger) return own != Kind::place_in_line || in_line_since.has_value();
+      return own == Kind::granted && in_line_since &&
+             static_cast<int32_t>(granted_at.load(std::memory_order_relaxed) - *in_line_since) < 0;
+    }
   };
 
   // A fiber that holds a claim cannot run while another on its thread waits. So the waiter takes the rank of
@@ -79,7 +90,7 @@ Claims::Claims(Handle& handle, MutableBytes shared)
     : handle_(handle),
       shared_(*reinterpret_cast<Shared*>(shared.data())),
       first_buffers_(shared.subspan(sizeof(Shared))) {
-  static_assert(sizeof(Shared::Seat) == 64);
+  static_assert(sizeof(Shared::Seat) == 64 && limits::slots_max <= UINT16_MAX);
   INVARIANT(shared.size() >= 2 * sizeof(Shared));
 }
 
@@ -106,10 +117,12 @@ MutableBytes Claims::room_for_keys(uint32_t seat, size_t bytes) {
 }
 
 // Large claims start from one end and small ones from the other, so that few seats need a large buffer.
-std::optional<uint32_t> Claims::take_seat(bool large) {
+std::optional<uint32_t> Claims::take_seat(bool large, For host) {
+  const bool keeps_seats = host == For::this_host && handle_.log().region()->node.may_forward.load() != 0;
   for (;;) {
     const uint64_t taken = shared_.taken.load();
-    const uint32_t passed = large ? std::countl_one(taken) : std::countr_one(taken);
+    const uint64_t barred = taken | (keeps_seats ? seats_of_other_hosts : 0);
+    const uint32_t passed = large ? std::countl_one(barred) : std::countr_one(barred);
     if (passed >= seat_count) return std::nullopt;
     const uint32_t seat = large ? seat_count - 1 - passed : passed;
     if (shared_.taken.compare_exchange(taken, taken | uint64_t{1} << seat)) return seat;
@@ -118,13 +131,13 @@ std::optional<uint32_t> Claims::take_seat(bool large) {
 
 std::optional<Claims::Held> Claims::claim(uint32_t slot, const ReadSet& reads, Breadth breadth,
                                           LogPosition began_at, platform::Nanos duration,
-                                          std::optional<Held> earlier) {
+                                          std::optional<Held> earlier, Kind kind, For host) {
   ClaimedKeys keys(reads, breadth);
   // The earlier claim stops counting first, so that nobody gives way to a mix of its keys and the new ones.
   const bool reuses = earlier && holds(*earlier) &&
                       shared_.seats[earlier->seat].state.compare_exchange(earlier->state, earlier->state + 1);
   const auto index =
-      reuses ? earlier->seat : take_seat(keys.bytes().size() > first_buffers_.size() / seat_count);
+      reuses ? earlier->seat : take_seat(keys.bytes().size() > first_buffers_.size() / seat_count, host);
   if (!index) return std::nullopt;
   Shared::Seat& seat = shared_.seats[*index];
   const MutableBytes room = room_for_keys(*index, keys.bytes().size());
@@ -138,12 +151,25 @@ std::optional<Claims::Held> Claims::claim(uint32_t slot, const ReadSet& reads, B
   seat.duration.set(duration);
   seat.owner.set(handle_.incarnation());
   seat.slot.store(slot, std::memory_order_relaxed);
+  seat.kind.store(kind, std::memory_order_relaxed);
   seat.thread.set(platform::thread_tag());
   const uint32_t state = (seat.state.load() + 1) | 1;
   seat.state.store(state);
   reached("txn.claimed");
-  if (duration > duration_min) shared_.long_claims_made.fetch_add(1);
+  if (duration > duration_min && kind == Kind::plain) shared_.long_claims_made.fetch_add(1);
   return Held{*index, state};
+}
+
+Claims::Cleared Claims::join_line() const {
+  return {.in_line_since = shared_.long_claims_made.load()};
+}
+
+void Claims::grant(Held place) {
+  if (!holds(place)) return;
+  Shared::Seat& seat = shared_.seats[place.seat];
+  seat.granted_at.store(shared_.long_claims_made.load(), std::memory_order_relaxed);
+  seat.kind.store(Kind::granted, std::memory_order_relaxed);
+  shared_.long_claims_made.fetch_add(1);
 }
 
 bool Claims::holds(Held claim) const {
@@ -186,11 +212,39 @@ platform::Nanos Claims::time_left(Held claim, platform::Nanos now) {
 // Waiting for the youngest of the elders makes a queue in which each release wakes one transaction.
 std::optional<Claims::Held> Claims::nearest_elder(const WriteSet* writes, Rank rank, Cleared& cleared) {
   cleared.long_claims_made = shared_.long_claims_made.load();
-  uint64_t taken = shared_.taken.load();
+  const uint64_t taken = shared_.taken.load();
   if (taken == 0) return std::nullopt;
   rank = shared_.inherited_rank(taken, rank);
+  return nearest_among(taken, writes, rank, cleared);
+}
+
+platform::Nanos Claims::duration_of_elder(const WriteSet& writes, Rank rank) {
+  Cleared cleared;
+  const std::optional<Held> elder = nearest_elder(&writes, rank, cleared);
+  if (!elder) return 0;
+  return std::clamp(static_cast<platform::Nanos>(shared_.seats[elder->seat].duration.get()), duration_min,
+                    duration_max);
+}
+
+bool Claims::has_elder_besides(uint64_t own_seats, const WriteSet* writes, Rank rank, Cleared& cleared) {
+  cleared.long_claims_made = shared_.long_claims_made.load();
+  const uint64_t taken = shared_.taken.load() & ~own_seats;
+  return taken != 0 && nearest_among(taken, writes, rank, cleared);
+}
+
+bool Claims::has_news_for(const Cleared& cleared) const {
+  return shared_.long_claims_made.load() != cleared.long_claims_made;
+}
+
+std::optional<Claims::Held> Claims::nearest_among(uint64_t taken, const WriteSet* writes, Rank rank,
+                                                  Cleared& cleared) {
   const platform::Nanos now = platform::now();
-  const uint64_t summary = writes != nullptr ? summary_of(*writes) : 0;
+  std::optional<uint64_t> summary;
+  const auto is_covered_by = [&](uint32_t index) {
+    if (writes == nullptr) return true;
+    if (!summary) summary = summary_of(*writes);
+    return (shared_.seats[index].summary.get() & *summary) != 0 && overlaps(keys_in(index), *writes);
+  };
   std::optional<Held> nearest;
   Rank nearest_rank;
   for (; taken != 0; taken &= taken - 1) {
@@ -199,12 +253,12 @@ std::optional<Claims::Held> Claims::nearest_elder(const WriteSet* writes, Rank r
     const Held claim{index, seat.state.load()};
     if (index == rank.seat || time_left(claim, now) == 0 || !is_ready(claim.state)) continue;
     const Rank other{LogPosition{seat.began_at.get()}, index};
-    if (rank < other || (nearest && other < nearest_rank)) continue;
-    if (cleared.states[index] == claim.state) continue;
-    if (writes != nullptr && ((seat.summary.get() & summary) == 0 || !overlaps(keys_in(index), *writes))) {
-      cleared.states[index] = claim.state;
+    if (!seat.comes_before(rank < other, cleared.in_line_since) || (nearest && other < nearest_rank))
       continue;
-    }
+    const uint64_t bit = uint64_t{1} << index;
+    if (std::exchange(cleared.states[index], claim.state) != claim.state)
+      cleared.overlapping = (cleared.overlapping & ~bit) | (is_covered_by(index) ? bit : 0);
+    if ((cleared.overlapping & bit) == 0) continue;
     nearest = claim;
     nearest_rank = other;
   }
@@ -266,8 +320,7 @@ bool Claims::has_elder(const WriteSet& writes, Rank rank, bool are_new, uint64_t
 }
 
 bool Claims::has_new_elder(const WriteSet& writes, Rank rank, Cleared& cleared) {
-  return shared_.long_claims_made.load() != cleared.long_claims_made &&
-         nearest_elder(&writes, rank, cleared).has_value();
+  return has_news_for(cleared) && nearest_elder(&writes, rank, cleared).has_value();
 }
 
 }  // namespace wharf::txn

@@ -9,6 +9,10 @@
 // whatever becomes of its holder. Those who give up sooner leave word of when they saw it, so it also ends among
 // short-lived handles. A transaction waits only for older ones, so waits form no cycle, and
 // only finitely many can get ahead of it.
+//
+// Where several hosts write, a claim may first be only a *place in line*, and be *granted* later. A place holds up no commit, since
+// its holder will read everything again. It holds up only the granting of younger places. These also wait for whatever had been
+// granted when they joined the line, so that no grant is spoilt. Only places wait for younger ones, and only places wait for them.
 #pragma once
 
 #include <array>
@@ -37,10 +41,16 @@ class Claims {
     auto operator<=>(const Rank&) const = default;  // NOLINT(modernize-use-nullptr): a false alarm
   };
 
+  enum class Kind : uint8_t { plain, place_in_line, granted };
+  // Where other hosts write, half the seats are kept for them, or a crowd here could starve them.
+  enum class For : uint8_t { this_host, another_host };
+
   // What one commit has found out about the claims, so that it compares its writes with each only once.
   struct Cleared {
+    std::optional<uint64_t> in_line_since;  // see join_line
     uint64_t long_claims_made = 0;
-    std::array<uint32_t, seat_count> states{};
+    std::array<uint32_t, seat_count> states{};  // of the claims that it has been compared with
+    uint64_t overlapping = 0;                   // a bit for each of those that covers it
   };
 
   // `shared` is divided among the seats. A claim that needs more gets a buffer at the end of the shared file.
@@ -48,7 +58,10 @@ class Claims {
 
   // Claims `reads` in place of `earlier`, for the transaction in that slot. There may be no room.
   std::optional<Held> claim(uint32_t slot, const ReadSet& reads, Breadth breadth, LogPosition began_at,
-                            platform::Nanos duration, std::optional<Held> earlier);
+                            platform::Nanos duration, std::optional<Held> earlier, Kind kind = Kind::plain,
+                            For host = For::this_host);
+  Cleared join_line() const;  // for the looks of one who has just taken a place
+  void grant(Held place);
   const ErrorLog& errors() const { return handle_.errors(); }
   bool holds(Held claim) const;
   // Starts the claim's duration again, unless it has ended.
@@ -68,15 +81,21 @@ class Claims {
   bool has_new_elder(const WriteSet& writes, Rank rank, Cleared& cleared);
   // For one that does not wait, and keeps only the count of long claims. It looks at every claim if the writes `are_new`.
   bool has_elder(const WriteSet& writes, Rank rank, bool are_new, uint64_t& long_claims_seen);
+  // How long the claim lasts that those writes would wait for, or 0 if there is none.
+  platform::Nanos duration_of_elder(const WriteSet& writes, Rank rank);
+  // For one that holds the claims in those seats for others, and so neither gives way to them nor takes their rank.
+  bool has_elder_besides(uint64_t own_seats, const WriteSet* writes, Rank rank, Cleared& cleared);
+  bool has_news_for(const Cleared& cleared) const;  // a claim for longer than duration_min
 
  private:
   struct Shared;
 
   MutableBytes keys_in(uint32_t seat) const;
   MutableBytes room_for_keys(uint32_t seat, size_t bytes);
-  std::optional<uint32_t> take_seat(bool large);
+  std::optional<uint32_t> take_seat(bool large, For host);
   platform::Nanos time_left(Held claim, platform::Nanos now);
   std::optional<Held> nearest_elder(const WriteSet* writes, Rank rank, Cleared& cleared);
+  std::optional<Held> nearest_among(uint64_t taken, const WriteSet* writes, Rank rank, Cleared& cleared);
   void share_sighting(Held claim, platform::Nanos now);
   void await_end(Held claim, const Deadline& deadline, diag::Stopwatch& stopwatch);
 

@@ -12,6 +12,7 @@ It answers each line "WAY VALUE" with "ok VALUE", "unknown WHY" for a commit in 
 
 import ctypes
 import os
+import re
 import select
 import shutil
 import signal
@@ -102,6 +103,21 @@ class Situations(unittest.TestCase):
     def become(self, role):
         subprocess.run([os.environ["SET_ROLE"], self.path, role], check=True)
 
+    def become_forwarding_standby(self):
+        """Returns a way to give host_pair.cpp an order, which counts the forwarded commits."""
+        relays = self.enterContext(subprocess.Popen(
+            [os.environ["HOST_PAIR"], self.path, self.folder / "primary"],
+            stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0,
+        ))
+
+        def order(line="count"):
+            assert relays.stdin and relays.stdout
+            relays.stdin.write(f"{line}\n".encode())
+            return int(relays.stdout.readline())
+
+        order()
+        return order
+
     def set_modes(self, mode):
         for file in self.disk.glob("db*"):
             file.chmod(mode)
@@ -169,6 +185,27 @@ class Situations(unittest.TestCase):
             self.assertRegex(client.answer(), "^(refused|unknown)", way)
             self.expect_reads(client, before)
             self.assertEqual(client.ask(way, before := way), f"ok {way}")
+        self.expect_reads(self.client(), before)
+
+    def test_a_standby_forwards_each_commit_and_learns_what_became_of_it(self):
+        order = self.become_forwarding_standby()
+        client, before = self.client(), "old"
+        for way in self.ways("write"):
+            self.expect_reads(client, before)
+            self.assertEqual(client.ask(way, "sent"), "ok sent", way)
+            for fault, cure in ("hold-verdicts", "lose-links"), ("hold-commits", "fail-over"):
+                commits = order(fault)
+                client.send(way, fault)
+                while order() == commits:
+                    self.assertEqual(client.answer(0.005), "waits", way)
+                order(cure)
+                # An exclusive transaction cannot be run again for its caller.
+                told = client.answer()
+                if cure == "lose-links" or not re.match("refused.*exclusive", told):
+                    self.assertEqual(told, f"ok {fault}", way)
+                    before = fault
+                self.expect_reads(client, before)
+            order("fail-over")
         self.expect_reads(self.client(), before)
 
     def test_a_failed_flush_confirms_nothing_and_the_next_read_is_final(self):

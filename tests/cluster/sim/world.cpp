@@ -280,6 +280,7 @@ void World::carry_out(const Name& end, const Output& output) {
   for (const auto& each : output.messages) {
     const auto arrive = [this, end, each] {
       participant_of(each.first).receive(end, each.second, clock_of(hosts.at(host_of(each.first))));
+      participant_of(each.first).note_bytes_after_mark(end);  // since no image holds a message
     };
     if (const auto* append = std::get_if<Append>(&each.second)) {
       Time& until = link_is_full_until_[{end, each.first}];

@@ -16,7 +16,10 @@ struct Adapter {
 Adapter wharf_adapter();
 Adapter wharf_c_adapter();
 Adapter wharf_records_adapter();
+Adapter wharf_sql_adapter();
 Adapter sqlite_adapter();
+Adapter sqlite_sql_adapter();
+Adapter postgres_adapter();
 Adapter lmdb_adapter();
 Adapter bdb_adapter();
 Adapter rocksdb_adapter();

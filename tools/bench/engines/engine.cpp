@@ -10,9 +10,15 @@ namespace fs = std::filesystem;
 
 std::vector<Adapter> adapters() {
   return {
-      wharf_adapter(),   wharf_c_adapter(), wharf_records_adapter(),
+      wharf_adapter(),     wharf_c_adapter(),    wharf_records_adapter(),
+#ifdef BENCH_ROWS
+      wharf_sql_adapter(),
+#endif
 #ifdef BENCH_SQLITE
-      sqlite_adapter(),
+      sqlite_adapter(),    sqlite_sql_adapter(),
+#endif
+#ifdef BENCH_POSTGRES
+      postgres_adapter(),
 #endif
 #ifdef BENCH_LMDB
       lmdb_adapter(),

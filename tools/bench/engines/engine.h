@@ -16,6 +16,10 @@
 
 namespace bench {
 
+namespace gateway {
+struct Order;
+}
+
 using Bytes = std::string_view;
 using TableId = size_t;  // an index into Store::tables
 
@@ -44,6 +48,8 @@ class Writer : public Reader {
  public:
   virtual void put(TableId table, Bytes key, Bytes value) = 0;
   virtual void erase(TableId table, Bytes key) = 0;
+  // Does one of the gateway's transactions whole, in the engine's own language. False if it has no such way.
+  virtual bool carry_out(const gateway::Order& /*order*/) { return false; }
 };
 
 using ReadBody = std::function<void(Reader&)>;
@@ -95,6 +101,7 @@ struct Store {
   std::set<std::string> tuning;  // see docs/reference/benchmarks.md
   double timeout_seconds = 10;
   size_t cache_bytes = size_t{8} << 30;  // RocksDB's
+  std::string server;                    // PostgreSQL's connection string
   std::filesystem::path path;
   std::vector<std::string> tables;
 

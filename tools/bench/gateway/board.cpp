@@ -65,7 +65,12 @@ Board::Board(const Settings& run_settings, std::vector<Role> member_roles, uint6
 
 uint64_t Board::next_arrival_ns(size_t worker, uint64_t due_ns) const {
   Random random = stream_for(mix(settings.seed, worker, due_ns - start_ns));
-  const double mean_gap_seconds = static_cast<double>(writer_count) / settings.rate;
+  const bool surges = std::ranges::any_of(settings.surges_at, [&](double at) {
+    return due_ns - start_ns >= from_seconds(at) &&
+           due_ns - start_ns < from_seconds(at + settings.surge_seconds);
+  });
+  const double mean_gap_seconds =
+      static_cast<double>(writer_count) / (surges ? settings.surge_rate : settings.rate);
   return due_ns + 1 + from_seconds(-std::log1p(-random.fraction()) * mean_gap_seconds);
 }
 

@@ -197,6 +197,14 @@ struct Board {
   bool is_writer(size_t member) const { return roles[member] < Role::report; }
   // The report of --hold-snapshot. Only the monitor comes after it.
   size_t holder() const { return settings.hold_snapshot ? roles.size() - 2 : SIZE_MAX; }
+  // A member's number in keys, which no other host's has.
+  uint32_t worker_of(size_t member) const {
+    return static_cast<uint32_t>(member * settings.hosts + settings.host);
+  }
+  // None if that worker is another host's, which checks its rows there.
+  std::optional<size_t> member_of(uint32_t worker) const {
+    return worker % settings.hosts == settings.host ? std::optional(worker / settings.hosts) : std::nullopt;
+  }
   // The arrival after the one due at `due_ns`. It depends on nothing else, so a restart loses no state.
   uint64_t next_arrival_ns(size_t worker, uint64_t due_ns) const;
   uint64_t oldest_unserved_ns(size_t worker) const;

@@ -187,10 +187,11 @@ class Checker {
   }
 
   void claim_new_row(const Stamp& stamp) {
-    expect(stamp.worker < board_.slots.size() &&
-               stamp.sequence < board_.slots[stamp.worker].sequences.begun_end.get(),
+    const std::optional<size_t> member = board_.member_of(stamp.worker);
+    if (!member) return;
+    expect(*member < board_.slots.size() && stamp.sequence < board_.slots[*member].sequences.begun_end.get(),
            "worker {} never wrote its row {}", stamp.worker, stamp.sequence);
-    expect(rows_of_worker_[stamp.worker].claim(stamp.sequence), "row {} of worker {} is there twice",
+    expect(rows_of_worker_[*member].claim(stamp.sequence), "row {} of worker {} is there twice",
            stamp.sequence, stamp.worker);
   }
 
@@ -219,10 +220,11 @@ class Checker {
   // Given that order, an event that is right for the samples on either side of it is right for all.
   void check_against_samples(const Stamp& stamp, const Event& event) const {
     const auto found = samples_.find(event.container);
-    if (found == samples_.end()) return;
+    const std::optional<size_t> member = board_.member_of(stamp.worker);
+    if (found == samples_.end() || !member) return;
     const auto check = [&](const Sample& sample) {
       const bool visible =
-          stamp.clock_ns < board_.first_clock_ns || stamp.sequence < sample.frontier[stamp.worker];
+          stamp.clock_ns < board_.first_clock_ns || stamp.sequence < sample.frontier[*member];
       expect(visible == (event.moves <= sample.moves),
              "a snapshot saw {} moves of container {} but {} event {}", sample.moves, event.container,
              visible ? "held" : "lacked", event.moves);

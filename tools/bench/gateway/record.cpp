@@ -20,6 +20,8 @@ void clear_record(const std::filesystem::path& directory) {
 
 void write_record(const Board& board, CheckedRows earlier) {
   const Json run = {{"roles", board.roles},
+                    {"host", board.settings.host},
+                    {"hosts", board.settings.hosts},
                     {"first_clock_ns", board.first_clock_ns},
                     {"duration_ns", board.duration_ns()},
                     {"events", earlier.events},
@@ -35,7 +37,10 @@ Json check_record(const Settings& settings) {
   }
   const Json run = Json::parse(file);
   Dataset dataset(settings.directory, settings.store, settings.gb);
-  Board board(settings, run.at("roles"), dataset.container_count());
+  Settings as_run = settings;
+  as_run.host = run.at("host");
+  as_run.hosts = run.at("hosts");
+  Board board(as_run, run.at("roles"), dataset.container_count());
   board.first_clock_ns = run.at("first_clock_ns");
   board.shared_duration_ns->set(run.at("duration_ns"));
   uint64_t acknowledged = 0;

@@ -43,8 +43,10 @@ std::vector<uint32_t> find_frontier(const Board& board, Reader& reader,
   }
   reader.scan(events, {oldest.key()}, [&](Bytes key, Bytes /*value*/) {
     const Stamp stamp = Stamp::from(key);
-    expect(stamp.worker < frontier.size(), "an event names worker {}", stamp.worker);
-    frontier[stamp.worker] = std::max(frontier[stamp.worker], stamp.sequence + 1);
+    const std::optional<size_t> member = board.member_of(stamp.worker);
+    if (!member) return;
+    expect(*member < frontier.size(), "an event names worker {}", stamp.worker);
+    frontier[*member] = std::max(frontier[*member], stamp.sequence + 1);
   });
   for (size_t worker = 0; worker < before.size(); ++worker) {
     expect(frontier[worker] >= before[worker].end,

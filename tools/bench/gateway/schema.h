@@ -180,9 +180,10 @@ struct Event {
         decode<value_bytes, 2>("the event at", stamp.clock_ns, value, stamp.filler_seed());
     return {container, moves};
   }
-  void put(Writer& writer, const Stamp& stamp) const {
-    writer.put(events, stamp.key(), encode<value_bytes>({container, moves}, stamp.filler_seed()));
+  Buffer<value_bytes> value(const Stamp& stamp) const {
+    return encode<value_bytes>({container, moves}, stamp.filler_seed());
   }
+  void put(Writer& writer, const Stamp& stamp) const { writer.put(events, stamp.key(), value(stamp)); }
 
   uint64_t container = 0;
   uint64_t moves = 0;
@@ -196,10 +197,10 @@ struct Transfer {
         decode<value_bytes, 3>("the ledger row at", stamp.clock_ns, value, stamp.filler_seed());
     return {payer, payee, static_cast<int64_t>(amount)};
   }
-  void put(Writer& writer, const Stamp& stamp) const {
-    writer.put(ledger, stamp.key(),
-               encode<value_bytes>({payer, payee, static_cast<uint64_t>(amount)}, stamp.filler_seed()));
+  Buffer<value_bytes> value(const Stamp& stamp) const {
+    return encode<value_bytes>({payer, payee, static_cast<uint64_t>(amount)}, stamp.filler_seed());
   }
+  void put(Writer& writer, const Stamp& stamp) const { writer.put(ledger, stamp.key(), value(stamp)); }
 
   uint64_t payer = 0;
   uint64_t payee = 0;
@@ -208,7 +209,15 @@ struct Transfer {
 
 // The three write transactions.
 
+struct Order {
+  Table table;  // to which it adds: `events`, `ledger` or `holds`
+  uint64_t container = 0;
+  Transfer transfer;
+  Stamp stamp;
+};
+
 inline void move_container(Writer& writer, uint64_t number, const Stamp& stamp) {
+  if (writer.carry_out({events, number, {}, stamp})) return;
   Container container = Container::get(writer, number);
   ++container.moves;
   container.put(writer);
@@ -216,6 +225,7 @@ inline void move_container(Writer& writer, uint64_t number, const Stamp& stamp) 
 }
 
 inline void bill(Writer& writer, const Transfer& transfer, const Stamp& stamp) {
+  if (writer.carry_out({ledger, 0, transfer, stamp})) return;
   Account payer = Account::get(writer, transfer.payer);
   Account payee = Account::get(writer, transfer.payee);
   payer.balance -= transfer.amount;
@@ -226,6 +236,7 @@ inline void bill(Writer& writer, const Transfer& transfer, const Stamp& stamp) {
 }
 
 inline void inspect_container(Writer& writer, uint64_t number) {
+  if (writer.carry_out({holds, number, {}, {}})) return;
   Container container = Container::get(writer, number);
   check_holds(writer, container);
   if (container.holds < holds_max) {

@@ -10,6 +10,11 @@ namespace bench::gateway {
 // Each field is explained by its option in main.cpp.
 struct Settings : CommonSettings {
   double rate = 0;
+  std::vector<double> surges_at;
+  double surge_seconds = 60;
+  double surge_rate = 0;
+  size_t host = 0;
+  size_t hosts = 1;
   double report_seconds = 60;
   double report_rate = 200'000;
   bool hold_snapshot = false;

@@ -26,10 +26,10 @@ Crew::~Crew() {
   for (Seat& seat : seats_) seat.signal(SIGKILL);  // so that they die side by side
 }
 
-uint64_t Crew::start() {
+uint64_t Crew::start(uint64_t not_before_ns) {
   for (size_t index = 0; index < seats_.size(); ++index) restart(index);
   for (; signals_->ready < size_; sleep_for(millisecond_ns)) reap();
-  signals_->start_ns.set(now_ns() + 3 * start_poll_ns);
+  signals_->start_ns.set(std::max(now_ns() + 3 * start_poll_ns, not_before_ns));
   sleep_until(signals_->start_ns.get());
   return signals_->start_ns.get();
 }

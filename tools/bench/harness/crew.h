@@ -26,7 +26,7 @@ class Crew {
   ~Crew();
 
   // Starts every member, and returns the common starting time once all have called await_start.
-  uint64_t start();
+  uint64_t start(uint64_t not_before_ns = 0);
   uint64_t await_start();
 
   void restart(size_t member);

@@ -4,9 +4,7 @@ One process is the report. The others are scanners, billing and customs, in the 
 one durable transaction in flight. A commit is counted once update has returned.
 """
 
-import argparse
 import array
-import bisect
 import collections
 import itertools
 import json
@@ -18,43 +16,10 @@ import tempfile
 import time
 
 import wharf
-
-CONTAINERS_PER_GB = 4_000_000
-ACCOUNT_COUNT = 100_000
-HOLDS_MAX = 3
-REPORT_ROWS_PER_SECOND = 200_000
-SCRAMBLE = 2_654_435_761  # a prime above any count of rows, so multiplying by it permutes them
+from workload import (ACCOUNT_COUNT, CONTAINERS_PER_GB, HOLDS_MAX, REPORT_ROWS_PER_SECOND, Zipf,
+                      container_key, expect, figures_of, parser_for, roles_of)
 
 U64, I64, TWO, THREE, STAMP = map(struct.Struct, (">Q", ">q", ">QQ", ">QQQ", ">QII"))
-
-
-def expect(holds, what):
-    if not holds:
-        raise AssertionError(what)
-
-
-def container_key(number):
-    return b"CNTR%012d" % number
-
-
-class Zipf:
-    """Scrambled, with exponent 0.99. Exact for the hottest ranks; beyond them the sum is an integral."""
-
-    EXACT_RANKS = 1000
-
-    def __init__(self, count):
-        self.count = count
-        self.head = list(itertools.accumulate(rank**-0.99 for rank in range(1, self.EXACT_RANKS + 1)))
-        self.edge = (self.EXACT_RANKS + 0.5) ** 0.01
-        self.total = self.head[-1] + 100 * ((count + 0.5) ** 0.01 - self.edge)
-
-    def draw(self):
-        mass = random.random() * self.total
-        if mass < self.head[-1]:
-            rank = bisect.bisect(self.head, mass)
-        else:
-            rank = int(((mass - self.head[-1]) / 100 + self.edge) ** 100 - 0.5)
-        return rank * SCRAMBLE % self.count
 
 
 class Gateway:
@@ -173,17 +138,11 @@ class Gateway:
 
 
 def main():
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--dir", help="where the database goes; by default the temporary folder")
+    parser = parser_for(__doc__)
     parser.add_argument("--engine", choices=["wharf"], default="wharf")
-    parser.add_argument("--gb", type=float, default=1, help="of containers")
-    parser.add_argument("--processes", type=int, default=48)
-    parser.add_argument("--seconds", type=float, default=30)
     arguments = parser.parse_args()
 
-    shares = ["scanner"] * 29 + ["billing"] * 11 + ["customs"] * 7
-    writers = arguments.processes - 1
-    roles = [shares[(worker + 1) * len(shares) // writers - 1] for worker in range(writers)]
+    roles = roles_of(arguments.processes - 1)
     with tempfile.TemporaryDirectory(dir=arguments.dir) as folder:
         gateway = Gateway(os.path.join(folder, "gateway.db"), arguments.gb)
         gateway.load()
@@ -198,10 +157,9 @@ def main():
             report.get()
         counts = {worker: len(waits_of[worker]) for worker, role in enumerate(roles) if role != "customs"}
         gateway.check(collections.Counter(counts))
+        gateway.db.close()
 
-    waits = sorted(itertools.chain(*waits_of))
-    p50, p99 = (waits[int(len(waits) * share)] / 1e6 for share in (0.5, 0.99))
-    print(json.dumps({"commits_per_s": len(waits) / arguments.seconds, "p50_ms": p50, "p99_ms": p99,
+    print(json.dumps({**figures_of(waits_of, arguments.seconds),
                       "log_resets": stats["log_resets"] - resets, "backlog_bytes": stats["backlog_bytes"]}))
 
 

@@ -28,6 +28,10 @@ class NotingWriter final : public Writer {
     writer_.put(table, key, value);
   }
   void erase(TableId table, Bytes key) override { writer_.erase(table, key); }
+  bool carry_out(const Order& order) override {
+    if (order.table != holds) noted_ = {order.table, std::string(order.stamp.key())};
+    return writer_.carry_out(order);
+  }
 
  private:
   Writer& writer_;
@@ -69,7 +73,7 @@ class AnyPrimary final : public Connection {
 
   const Hosts& hosts_;
   const Store& store_;
-  size_t host_ = Hosts::count;
+  size_t host_ = SIZE_MAX;
   std::unique_ptr<Connection> connection_;
 };
 

@@ -4,6 +4,7 @@
 #include <wharf/operations.h>
 
 #include <fstream>
+#include <sstream>
 
 #include "engines/wharf.h"
 #include "files/quorum_file.h"
@@ -18,10 +19,22 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::array<const char*, Hosts::count> names{"a", "b", "c"};
+constexpr size_t hosts_max = 26;
 constexpr uint64_t poll_ns = 10 * millisecond_ns;
 constexpr uint64_t nearly_level_ns = 100 * millisecond_ns;
 constexpr unsigned comparison_wait_seconds = 600;
+
+std::string name_of(size_t host) {
+  return {static_cast<char>('a' + host)};
+}
+
+double number_in(const std::string& word, double least, double most) {
+  std::istringstream text(word.substr(word.find('=') + 1));
+  double number = 0;
+  if (!(text >> number) || !text.eof() || number < least || number > most)
+    throw std::runtime_error(fmt::format("'{}' needs a number from {} to {}", word, least, most));
+  return number;
+}
 
 // The socket never listens, so a relay can bind the port too, and the kernel gives it to nobody else.
 std::string reserve_port(int& holder) {
@@ -50,6 +63,29 @@ uint64_t compare_rows(wharf::Snapshot& original, wharf::Snapshot& copy, const st
 
 }  // namespace
 
+Layout::Layout(const Settings& settings) {
+  for (std::string situation : settings.situations) {
+    std::ranges::replace_if(
+        situation, [](char letter) { return letter == '@' || letter == ':'; }, ',');
+    std::istringstream words(situation);
+    for (std::string word; std::getline(words, word, ',');) {
+      if (word.starts_with("trip=")) round_trip_ns = from_seconds(number_in(word, 0, 100) / 1000);
+      if (word.starts_with("voters=")) voters = static_cast<size_t>(number_in(word, 3, hosts_max));
+      if (word.starts_with("followers=")) followers = static_cast<size_t>(number_in(word, 0, hosts_max));
+      writes_everywhere |= word == "everywhere";
+      has_quorum |= word == "quorum" || word == "failover" || word == "switch";
+    }
+  }
+  has_quorum |= writes_everywhere || voters != 3 || followers != 0;
+  if (voters + followers > hosts_max)
+    throw std::runtime_error(fmt::format("there can be at most {} hosts", hosts_max));
+}
+
+bool Layout::takes(const std::string& word) {
+  return word == "quorum" || word == "everywhere" || word.starts_with("trip=") ||
+         word.starts_with("voters=") || word.starts_with("followers=");
+}
+
 std::shared_ptr<Hosts> Hosts::of(const Settings& settings) {
   static std::weak_ptr<Hosts> known;
   std::shared_ptr<Hosts> hosts = known.lock();
@@ -57,10 +93,16 @@ std::shared_ptr<Hosts> Hosts::of(const Settings& settings) {
   return hosts;
 }
 
-Hosts::Hosts(const Settings& settings) : directory_(settings.directory), folder_(directory_ / "standbys") {
+Hosts::Hosts(const Settings& settings)
+    : layout(settings),
+      directory_(settings.directory),
+      folder_(directory_ / "standbys"),
+      places_(settings.processes + 1),
+      relays_(count),
+      ended_cpu_ns_(count) {
   if (!settings.store.engine.starts_with("wharf")) throw std::runtime_error("only Wharf has standbys");
-  for (size_t index = 0; index < addresses_.size(); ++index)
-    addresses_[index] = reserve_port(port_holders_[index]);
+  while (addresses_.size() < first_delayed_port_ + count)
+    addresses_.push_back(reserve_port(port_holders_.emplace_back()));
   wharf::remove_outer_marks(fs::weakly_canonical(database_of(0)).string(),
                             nullptr);  // of a run that was cut short
 }
@@ -83,11 +125,11 @@ Hosts::~Hosts() {
 }
 
 fs::path Hosts::database_of(size_t host) const {
-  return (host == 0 ? directory_ : folder_ / names[host]) / "gateway.db";
+  return (host == 0 ? directory_ : folder_ / name_of(host)) / "gateway.db";
 }
 
 fs::path Hosts::log_of(size_t host) const {
-  return folder_ / names[host] / "log";
+  return folder_ / name_of(host) / "log";
 }
 
 bool Hosts::run_command(const std::vector<std::string>& words) const {
@@ -101,24 +143,28 @@ bool Hosts::run_command(const std::vector<std::string>& words) const {
 
 void Hosts::found() {
   if (std::exchange(is_founded_, true)) return;
-  if (round_trip_ns_ != 0) {
-    delay_line_.emplace(
-        [&] { run_delay_line(std::span(port_holders_).last(count), port_holders_, round_trip_ns_ / 2); });
+  if (layout.round_trip_ns != 0) {
+    delay_line_.emplace([&] {
+      run_delay_line(std::span(port_holders_).last(count), port_holders_, layout.round_trip_ns / 2);
+    });
   }
   const bool was_cut_short = fs::remove_all(folder_) != 0;
-  for (const char* name : names) fs::create_directories(folder_ / name);
+  for (size_t host = 0; host < count; ++host) fs::create_directories(folder_ / name_of(host));
   if (was_cut_short) run_command({"leave", database_of(0)});
   std::vector<std::string> init{"init", database_of(0), "--key-out", folder_ / "key"};
-  if (!has_quorum_) init.emplace_back("--lagging");
-  if (!has_quorum_ && !run_command(init))
+  if (!has_quorum()) init.emplace_back("--lagging");
+  if (!has_quorum() && !run_command(init))
     throw std::runtime_error("cannot make the cluster: " + text_of(folder_ / "commands"));
-  if (!has_quorum_) return start_missing_relays(1);  // which opens the primary
+  if (!has_quorum()) return start_missing_relays(1);  // which opens the primary
   start_etcd();
   init.insert(init.end(), {"--etcd", "http://" + addresses_[count]});
   await_command(init);
   start_missing_relays();
   for (size_t host = count; host-- > 0;) await_command({"status", database_of(host)});
-  await_command({"switch", database_of(0), "--to", names[0]});
+  await_command({"switch", database_of(0), "--to", name_of(0)});
+  if (!layout.writes_everywhere) return;
+  await_command({"allow-writes", database_of(0)});
+  for (size_t host = 0; host < count; ++host) await_command({"status", database_of(host)});
 }
 
 void Hosts::start_etcd() {
@@ -145,7 +191,7 @@ void Hosts::await_command(const std::vector<std::string>& words) {
 
 void Hosts::start_switch_to(size_t host) {
   switch_.emplace([&] {
-    execute("wharf", {"cluster", "switch", database_of(host), "--to", names[host]}, log_of(host));
+    execute("wharf", {"cluster", "switch", database_of(host), "--to", name_of(host)}, log_of(host));
   });
 }
 
@@ -155,15 +201,16 @@ void Hosts::take_down(size_t host) {
 }
 
 void Hosts::start_missing_relays(size_t among_first) {
-  const auto reached_at = std::span(addresses_).subspan(delay_line_ ? first_delayed_port : 0);
-  for (size_t host = 0; host < among_first; ++host) {
+  const auto reached_at = std::span(addresses_).subspan(delay_line_ ? first_delayed_port_ : 0);
+  for (size_t host = 0; host < std::min(among_first, count); ++host) {
     if (relays_[host]) continue;
     is_down_[host].set(false);
     relays_[host].emplace([&] {
-      execute("wharf-relay",
-              {database_of(host), "--key", folder_ / "key", "--name", names[host], "--listen",
-               addresses_[host], "--address", reached_at[host], "--join", reached_at[0]},
-              log_of(host));
+      std::vector<std::string> words{database_of(host), "--key",    folder_ / "key",  "--name",
+                                     name_of(host),     "--listen", addresses_[host], "--address",
+                                     reached_at[host],  "--join",   reached_at[0]};
+      if (host >= layout.voters) words.emplace_back("--no-vote");
+      execute("wharf-relay", words, log_of(host));
     });
   }
 }
@@ -191,7 +238,7 @@ void Hosts::check_relays() {
     relay->poll();
     if (relay->has_ended())
       throw std::runtime_error(
-          fmt::format("the relay of {} has ended:\n{}", names[host], text_of(log_of(host))));
+          fmt::format("the relay of {} has ended:\n{}", name_of(host), text_of(log_of(host))));
   }
 }
 
@@ -215,16 +262,23 @@ Store Hosts::store_of(size_t host, Store primary) const {
 }
 
 size_t Hosts::await_primary(const Store& store) const {
-  if (!has_quorum_) return 0;
-  std::array<std::optional<wharf::Database>, count> databases;
+  if (!has_quorum()) return 0;
+  std::vector<std::optional<wharf::Database>> databases(layout.voters);
   for (;; sleep_for(millisecond_ns)) {
-    for (size_t host = 0; host < count; ++host) {
+    for (size_t host = 0; host < layout.voters; ++host) {
       if (is_down_[host].get()) continue;
       auto& database = databases[host];
       if (!database) database = open_wharf(store_of(host, store), Access::observe);
       if (database->role().role == wharf::Role::primary) return *last_primary_ = host;
     }
   }
+}
+
+size_t Hosts::place(size_t worker) const {
+  size_t host = worker % layout.voters;
+  if (is_down_[host].get()) host = (host + 1 + worker / layout.voters % (layout.voters - 1)) % layout.voters;
+  places_[worker].set(host);
+  return host;
 }
 
 void Hosts::await_standby(size_t host, const Store& primary) const {
@@ -241,9 +295,9 @@ void Hosts::await_standby(size_t host, const Store& primary) const {
 Json Hosts::compare(const Store& primary) {
   if (!comparison_.is_null()) return comparison_;
   start_missing_relays();
-  if (has_quorum_) {
+  if (has_quorum()) {
     for (size_t host = 0; host < count; ++host) await_command({"status", database_of(host)});
-    await_command({"switch", database_of(0), "--to", names[0]});
+    await_command({"switch", database_of(0), "--to", name_of(0)});
   }
   check_relays();
   comparison_ = run_in_child([&] {
@@ -263,12 +317,13 @@ Json Hosts::compare(const Store& primary) {
         wharf::Snapshot copy = standby.snapshot();
         expect(copy.point() == original.point(), "a standby ends at commit {}, and the primary at {}",
                copy.point().number, original.point().number);
-        for (const std::string& table : primary.tables) rows += compare_rows(original, copy, table);
+        expect(copy.table_names() == original.table_names(), "a standby has other tables");
+        for (const std::string& table : original.table_names()) rows += compare_rows(original, copy, table);
       };
     });
     return Json{{"rows_compared", rows.load()}};
   });
-  for (size_t host = 0; host < count && !has_quorum_; ++host) kill_relay(host);
+  for (size_t host = 0; host < count && !has_quorum(); ++host) kill_relay(host);
   start_missing_relays();  // the last check follows a recovery, and the primary then opens only after a roll call
   return comparison_;
 }

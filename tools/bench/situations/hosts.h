@@ -1,7 +1,7 @@
-// The gateway's database as a primary with two standbys, each with a folder and a wharf-relay of its own, on loopback.
+// The gateway's database as a primary with standbys, each with a folder and a wharf-relay of its own, on loopback.
 #pragma once
 
-#include <array>
+#include <vector>
 
 #include "gateway/settings.h"
 #include "harness/crew.h"
@@ -9,10 +9,21 @@
 
 namespace bench::gateway {
 
+// What the words of all a run's situations ask for.
+struct Layout {
+  explicit Layout(const Settings& settings);
+  static bool takes(const std::string& word);
+
+  size_t voters = 3;  // the first has the gateway's own file, and is the primary at the start
+  size_t followers = 0;
+  bool has_quorum = false;  // which needs etcd
+  bool writes_everywhere = false;
+  uint64_t round_trip_ns = 0;  // that is added
+};
+
 // The driver makes one for all the situations of a run. Only it may call what is not const.
 class Hosts {
  public:
-  static constexpr size_t count = 3;  // the first has the gateway's own file, and is the primary at the start
   static std::shared_ptr<Hosts> of(const Settings& settings);
 
   explicit Hosts(const Settings& settings);
@@ -20,13 +31,14 @@ class Hosts {
   Hosts& operator=(const Hosts&) = delete;
   ~Hosts();  // leaves an ordinary database
 
-  void use_quorum() { has_quorum_ = true; }  // which needs etcd
-  void set_round_trip(uint64_t added_ns) { round_trip_ns_ = added_ns; }
-  bool has_quorum() const { return has_quorum_; }
-  void found();  // once the data is loaded. With a quorum, it returns once all three vote
+  const Layout layout;
+  const size_t count = layout.voters + layout.followers;
+
+  bool has_quorum() const { return layout.has_quorum; }
+  void found();  // once the data is loaded. With a quorum, it returns once all have joined
   void take_down(
       size_t host);  // kills its relay, and keeps `await_primary` away from it until that is started again
-  void start_missing_relays(size_t among_first = count);
+  void start_missing_relays(size_t among_first = SIZE_MAX);
   void start_switch_to(size_t host);
   void kill_relay(size_t host);
   void signal_relay(size_t host, int signal);
@@ -36,9 +48,11 @@ class Hosts {
   size_t copies_taken_by(size_t host) const;
 
   size_t last_primary() const { return *last_primary_; }  // that a member has found
+  size_t place_of(size_t worker) const { return places_[worker].get(); }
   Store store_of(size_t host, Store primary) const;
   // In a member.
   size_t await_primary(const Store& store) const;
+  size_t place(size_t worker) const;  // chooses a voter that is up, as a balancer would
   // Returns once a standby has all that the primary had a moment before.
   void await_standby(size_t host, const Store& primary) const;
   // Once the workers have ended. Throws unless each standby comes to have exactly the primary's rows, and is sound.
@@ -54,18 +68,17 @@ class Hosts {
   std::filesystem::path directory_;
   std::filesystem::path folder_;  // of all but the primary's database
   // Each relay's, then etcd's two, and then the delay line's for each relay.
-  static constexpr size_t first_delayed_port = count + 2;
-  std::array<int, first_delayed_port + count> port_holders_{};
-  std::array<std::string, first_delayed_port + count> addresses_;
-  uint64_t round_trip_ns_ = 0;
+  const size_t first_delayed_port_ = count + 2;
+  std::vector<int> port_holders_;
+  std::vector<std::string> addresses_;
   std::optional<wharf::test::Process> delay_line_;
   std::optional<wharf::test::Process> etcd_;
   SharedArray<Cell<bool>> is_down_{count};
+  SharedArray<Cell<>> places_;  // of each standard worker
   Shared<std::atomic<size_t>> last_primary_;
   std::optional<wharf::test::Process> switch_;
-  bool has_quorum_ = false;
-  std::array<std::optional<wharf::test::Process>, count> relays_;
-  std::array<uint64_t, count> ended_cpu_ns_{};
+  std::vector<std::optional<wharf::test::Process>> relays_;
+  std::vector<uint64_t> ended_cpu_ns_;
   bool is_founded_ = false;
   Json comparison_;
 };

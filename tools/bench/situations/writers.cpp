@@ -84,8 +84,7 @@ class LargeTransaction final : public WritingGuest {
     Slot& slot = board.slots[member];
     const auto connection = arrive(run);
     for (; now_ns() < end_ns(board); sleep_for(second_ns)) {
-      const Stamp first{board.clock_at(now_ns()), static_cast<uint32_t>(member),
-                        slot.sequences.begun_end.get()};
+      const Stamp first{board.clock_at(now_ns()), board.worker_of(member), slot.sequences.begun_end.get()};
       slot.sequences.begun_end.add(moves_);
       timed_update(*connection, slot, [&](Writer& writer) { write(writer, board.container_count, first); });
       slot.sequences.acknowledge({first.clock_ns, first.worker, first.sequence + moves_ - 1});

@@ -63,6 +63,13 @@ TEST_F(StalledWriter, UnservedArrivalsCountWithTheWaitTheyReached) {
   EXPECT_EQ(figures["rate_holds"], false);
 }
 
+TEST_F(StalledWriter, EachSurgeHasItsOwnRateForItsOwnTime) {
+  settings_.surges_at = {1, 6};
+  settings_.surge_seconds = 2;
+  settings_.surge_rate = 5000;
+  EXPECT_NEAR(tally()["offered"], 6 * 1000 + 4 * 5000, 600);
+}
+
 TEST_F(StalledWriter, EveryWaitForOneSlowSyncIsBlamedOnItFromTheFirst) {
   LongWaits waits(board_, board_.slots[0]);
   board_.start_ns = now_ns();

@@ -94,6 +94,16 @@ TEST_F(Checks, AcceptRightData) {
   EXPECT_EQ(complaint(), "none");
 }
 
+// As the first of two hosts, this one has workers 0, 2 and 4. So the payment is the other host's.
+TEST_F(Checks, OnSeveralHostsEachVouchesForItsOwnWorkers) {
+  settings_.hosts = 2;
+  EXPECT_THAT(complaint(), HasSubstr("row 0 of worker 1 was acknowledged and is lost"));
+  change([](Writer& writer) { bill(writer, {3, 4, 5}, {40, 2, 0}); });
+  change([](Writer& writer) { move_container(writer, moved, {50, 99, 7}); });
+  EXPECT_EQ(complaint_of_report(), "none");
+  EXPECT_EQ(complaint(), "none");
+}
+
 TEST_F(Checks, NoticeALostEvent) {
   change([](Writer& writer) { writer.erase(events, first_move.key()); });
   EXPECT_THAT(complaint(), HasSubstr("count 2 moves but there are 1 events"));

@@ -59,9 +59,24 @@ TEST_F(Runs, ASlowDiskRaisesTheFloorAndGetsTheBlame) {
 
 TEST_F(Runs, EveryEngineInTheBuildGivesRightAnswers) {
   for (const auto& [engine, version] : available_engines()) {
+    if (engine == "postgres") continue;  // which needs a server
     settings_.store.engine = engine;
     settings_.directory = temp_.file(engine);
     EXPECT_EQ(run_correctly()["containers_checked"], 4000) << engine;
+  }
+}
+
+TEST_F(Runs, EveryStyleOfSqlOnRowsGivesRightAnswersUnderFaults) {
+  settings_.store.engine = "wharf-sql";
+  if (std::ranges::count(available_engines(), "wharf-sql", &std::pair<std::string, std::string>::first) == 0)
+    GTEST_SKIP() << "this build has no source of SQLite";
+  settings_.faults = true;
+  settings_.seconds = 1.1;
+  for (const std::set<std::string>& tuning :
+       {std::set<std::string>{"orm"}, {"immediate", "rowids"}, {"many"}, {"many", "orm", "rowids"}}) {
+    settings_.store.tuning = tuning;
+    settings_.directory = temp_.file(tuning.contains("rowids") ? "rowids" : "keys");
+    EXPECT_EQ(run_correctly()["containers_checked"], 4000);
   }
 }
 

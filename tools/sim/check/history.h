@@ -84,6 +84,14 @@ struct Record {
   Tick lost_since = never;
 };
 
+// What InteractiveTransaction::draw_number gave.
+struct DrawnNumber {
+  const Record* record;
+  uint64_t table;
+  uint64_t number;
+  bool is_open = true;  // its transaction has not begun to end
+};
+
 // Whether `writer` changes any key or table that `reader` looked at.
 bool writes_what_it_read(const Record& writer, const Record& reader);
 

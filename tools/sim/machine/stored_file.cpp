@@ -173,6 +173,25 @@ void StoredFile::garble(uint64_t sector, Random& random) {
     std::ranges::fill(unsynced->second.earlier, garbage);
 }
 
+void StoredFile::flip(uint64_t offset) {
+  if (offset >= size_ || !has_space(offset, 1)) return;
+  has_lost_bytes_ = true;
+  data_[offset] ^= 1;
+  if (const auto unsynced = unsynced_.find(offset / sector_bytes); unsynced != unsynced_.end()) {
+    for (Version& version : unsynced->second.earlier) version[offset % sector_bytes] ^= 1;
+  }
+}
+
+bool StoredFile::is_changing(uint64_t sector) const {
+  return unsynced_.at(sector).earlier.front() != load<Version>(data_ + sector * sector_bytes);
+}
+
+void StoredFile::lose_change(uint64_t sector) {
+  if ((sector + 1) * sector_bytes > size_) return;
+  restore(sector, unsynced_.at(sector).earlier.front());
+  unsynced_.erase(sector);
+}
+
 std::vector<uint64_t> StoredFile::dirty_sectors() const {
   std::vector<uint64_t> sectors;
   for (const auto& [sector, unsynced] : unsynced_) {

@@ -65,7 +65,11 @@ class StoredFile {
 
   // Damage: the sector turns to garbage, in the cache and in every version that the disk may hold.
   void garble(uint64_t sector, Random& random);
+  void flip(uint64_t offset);  // likewise, one bit of that byte
   std::vector<uint64_t> dirty_sectors() const;
+  // For one of those: whether the disk has other bytes, and making those its only version.
+  bool is_changing(uint64_t sector) const;
+  void lose_change(uint64_t sector);
 
   void cut_power(Random& random);
   // To damage, an eviction, a power cut or a write that was cut short.

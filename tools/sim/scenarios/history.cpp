@@ -29,6 +29,7 @@ void rollback_signs(Plan& plan) {
   plan.rounds = 4;
   plan.actions_per_round = 30;
   plan.rollback_sign_one_in = 2;
+  plan.checks_nonces = true;
   plan.unusual_one_in = 2;
   plan.choices = {"open.skips_no_generations", "log.early_generation"};
 }

@@ -81,10 +81,11 @@ void reader_across_reset(Plan& plan) {
 void troubled_flush_threads(Plan& plan) {
   cast(plan, {4, 1, 150}, {{update, 6}, {update_deferred, 1}, {reopen, 1}}, Ending::cut_power);
   plan.unusual_one_in = 2;
-  plan.choices = {"flush.heavy_load", "flush.crowd", "flush.rehearses"};
+  plan.choices = {"flush.heavy_load", "flush.crowd", "flush.rehearses", "flush.scarce_cores"};
   plan.script = {{.step = "flush.by_flush_thread", .fault = Fault::pause, .one_in = 3, .delay_max = 40},
                  {.step = "flush.by_flush_thread", .fault = Fault::fail_sync, .one_in = 3},
                  {.step = "flush.waking", .fault = Fault::pause},
+                 {.step = "flush.starts_chains", .fault = Fault::pause, .one_in = 10},
                  {.step = "flush.leaves_crowd", .fault = Fault::pause, .one_in = 3},
                  {.step = "flush.by_flush_thread", .fault = Fault::kill, .one_in = 3, .delay_max = 40},
                  {.step = "flush.by_flush_thread", .fault = Fault::cut_power, .one_in = 6}};
@@ -165,6 +166,21 @@ void garbled_in_flight(Plan& plan) {
                  {.step = "recovery.before_rewrite", .fault = Fault::cut_power, .one_in = 2, .delay_max = 8}};
 }
 
+// The last flush is confirmed, and goes bad in both copies at a power cut. By then its segment has often been used before.
+void ruined_last_flush(Plan& plan) {
+  cast(plan, {1, 3, 150}, {{update, 6}, {checkpoint, 1}}, Ending::cut_power);
+  plan.ruins_last_flush = true;
+  plan.script = {{.step = "commit.before_order", .fault = Fault::cut_power, .one_in = 60}};
+}
+
+// Flushes are torn in segments that have been used before, and in recoveries that follow.
+void torn_over_old_records(Plan& plan) {
+  cast(plan, {2, 3, 300}, {{blind_write, 6}, {checkpoint, 1}}, Ending::cut_power);
+  plan.script = {{.step = "log.before_old_sectors", .one_in = 2},
+                 {.step = "flush.before_sync", .fault = Fault::cut_power, .one_in = 6},
+                 {.step = "recovery.before_rewrite", .fault = Fault::cut_power, .one_in = 3, .delay_max = 8}};
+}
+
 // The log is kept for an archive, so no recovery may empty it. Session after session takes a generation, and dies before its
 // first checkpoint counts.
 void archived_crash_loop(Plan& plan) {
@@ -208,6 +224,8 @@ Scenarios log_scenarios() {
       {"evicted-after-lone-checkpoint", evicted_after_lone_checkpoint},
       {"rotting-log", rotting_log},
       {"evicted-repair", evicted_repair},
+      {"ruined-last-flush", ruined_last_flush},
+      {"torn-over-old-records", torn_over_old_records},
       {"garbled-in-flight", garbled_in_flight},
   };
 }

@@ -21,8 +21,12 @@ bool File::is_on_disk(uint64_t offset, ByteSpan bytes) const {
          !file.failed_to_store(offset, bytes.size());
 }
 
+bool File::reads_directly_as(uint64_t offset, ByteSpan bytes) const {
+  return is_on_disk(offset, bytes);
+}
+
 // Only the opener of a fresh copy asks, and the disk stores every copy that is made here.
-std::vector<ByteRange> File::cached_ranges() const {
+std::vector<ByteRange> File::cached_ranges(ByteRange /*whole*/) const {
   return {};
 }
 

@@ -89,6 +89,10 @@ std::optional<File> Door::knock(Nanos patience) {
   return comes ? std::exchange(state_->answer, std::nullopt) : std::nullopt;
 }
 
+Tripwire::State Door::answerers_tripwire() const {
+  return Tripwire::State::intact;
+}
+
 void Door::share_socket() {
   state_->chosen = state_->offered;
 }
@@ -103,7 +107,7 @@ bool Door::make_socket(const File& /*memory*/, HeldNames held) {
   return succeeds([&] { state_->chosen = File::open(name, Access::create).value().provenance().birthmark; });
 }
 
-void Door::answer(const File& memory) {
+void Door::answer(const File& memory, const Tripwire& /*tripwire*/) {
   World& world = World::current();
   if (doorman_of(this) == nullptr)
     world.doormen.push_back({this, &world.scheduler.process(), 0, memory.descriptor_, {}});

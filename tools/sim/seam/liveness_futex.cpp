@@ -78,6 +78,15 @@ bool is_dumping_core(int, uint32_t) {
   return false;
 }
 
+std::optional<bool> is_paused(int process_id) {
+  sim::Scheduler& scheduler = sim::World::current().scheduler;
+  for (const sim::Process& process : scheduler.processes()) {
+    if (process.id == process_id && process.container == scheduler.process().container)
+      return process.paused_until > scheduler.now();
+  }
+  return std::nullopt;
+}
+
 bool is_running(int) {
   return false;
 }

@@ -101,6 +101,7 @@ bool sometimes(const char* choice) {
     if (!world.lets_host_forget()) return false;
     world.scheduler.process().undo_met_damage_at = world.now();
   }
+  if (std::string_view(choice) == "log.seems_damaged") world.has_had_false_alarm = true;
   world.count("step.", choice);
   world.trace("  ", choice, " (by choice)");
   return true;
@@ -158,6 +159,17 @@ int usable_cores() noexcept {
   return static_cast<int>((world.plan.seed + world.scheduler.process().id) % 4 * 4);
 }
 
+bool is_rationed_below(int /*cores*/) noexcept {
+  World& world = World::current();
+  return (world.plan.seed + world.scheduler.process().id) % 5 == 0;
+}
+
+std::optional<Nanos> idle_time() noexcept {
+  World& world = World::current();
+  return world.plan.seed % 3 == 0 ? std::nullopt
+                                  : std::optional<Nanos>(world.plan.seed % 3 == 1 ? 1 : world.now());
+}
+
 uint64_t bytes_from_disk() noexcept {
   return 0;
 }
@@ -182,6 +194,12 @@ void unbind() noexcept {}
 
 void lower_priority() noexcept {}
 
+bool take_precedence() noexcept {
+  return World::current().plan.seed % 2 == 0;
+}
+
+void drop_precedence() noexcept {}
+
 void forget_memory(void* /*memory*/, size_t /*size*/) noexcept {}
 void prefer_huge_pages(void* /*memory*/, size_t /*size*/) {}
 
@@ -203,6 +221,13 @@ int futex_wake(const Atomic<uint32_t>& word, int waiters, uint32_t channels) {
 
 uint64_t random_u64() {
   return World::current().random.next();
+}
+
+// Nonces are forgotten in time, so the epochs must do without them. Half of the runs see to that, with nonces that tell nothing apart.
+uint64_t processor_random() {
+  World& world = World::current();
+  if (world.plan.checks_nonces) return world.rollback_signs.draw_for_new_nonce();
+  return world.plan.seed % 2 == 0 ? random_u64() : 0;
 }
 
 // Each call seems to come from another thread, which is the harder case.

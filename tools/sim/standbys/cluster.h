@@ -5,8 +5,10 @@
 #include "host/lagging_host.h"
 #include "protocol/node.h"
 #include "standbys/call.h"
+#include "standbys/director.h"
 #include "standbys/ledger.h"
 #include "standbys/network.h"
+#include "standbys/tally.h"
 #include "workload/copies.h"
 
 namespace wharf::sim {
@@ -49,6 +51,7 @@ struct Host {
   // Each relay's engine lives here, since an image's Node has its address. A kill abandons it.
   alignas(cluster::RealEngine) std::array<char, sizeof(cluster::RealEngine)> engine_room{};
 
+  bool was_denied_writes = false;
   bool wants_image = false;
   std::optional<MachineImage> image{};
   bool is_restored = false;  // so its next relay goes on from the image
@@ -64,7 +67,7 @@ inline void kill_fallback(World& world, Host& host) {
 
 // Some orders of events need sessions that outlast one fault after another, and commits that travel one at a time.
 inline bool has_long_runs(const Plan& plan) {
-  return plan.focus == "failovers" && plan.seed / 2 % 2 == 0;
+  return has_light_work(plan) && plan.seed / 2 % 2 == 0;
 }
 
 struct Cluster {
@@ -72,11 +75,13 @@ struct Cluster {
 
   World& world;
   const bool by_quorum = world.plan.focus != "standbys";
-  const bool has_light_work = world.plan.focus == "failovers";
+  const bool has_light_work = sim::has_light_work(world.plan);
+  const bool forwards = world.plan.focus == "forwarding";
   const cluster::Settings settings;
   Network network{world};
   std::array<Host, host_count> hosts{{{0}, {1}, {2}}};
   Ledger ledger{world};
+  Tally tally{world};
   std::string database_id;
   std::vector<CopiedFile> files_before_quorum;  // the first host's
   cluster::Point confirmed;                     // the newest, on any host

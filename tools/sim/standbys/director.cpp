@@ -92,6 +92,7 @@ class ClusterDirector {
     Options options = patient_options();
     options.create = true;
     Database::open(first.path, options).table("rows");
+    if (cluster_.forwards) Database::open(first.path, options).table("tally");
     cluster::RealEngine engine(first.path, first.folder + "relay", {.handle = patient_options()});
     cluster::RecordFile record_file(first.folder + "relay");
     cluster::LaggingHost(engine, record_file, {}, {}).found();
@@ -101,9 +102,10 @@ class ClusterDirector {
     engine.join_quorum(cluster_.database_id);
     // As after a passing error in the usual place.
     if (world_.plan.seed % 5 == 0) replace_files(world_, "/var/tmp/", copy_files(world_, "/var/lib/wharf/"));
-    cluster_.network.edit_record([last = engine.last()](cluster::Record& record) {
+    cluster_.network.edit_record([&, last = engine.last()](cluster::Record& record) {
       record = cluster::Record::found(host_names[0], host_names[0], last);
       for (const cluster::Name& name : std::span(host_names).subspan(1)) record.add(name, name);
+      if (cluster_.forwards) record.allow_writes({});
     });
   }
 

@@ -75,6 +75,7 @@ void Loop::receive(Participant& node, const Network::Arrival& arrival) {
   } else if (const auto* message = std::get_if<cluster::Message>(&arrival.what)) {
     node.hear(peer, now());
     node.receive(peer, *message, now());
+    node.note_bytes_after_mark(peer);  // since no image holds a message
   } else {
     link = 0;
     node.disconnected(peer);
@@ -123,9 +124,12 @@ void Loop::judge_note(const std::string& note) {
     if (note.starts_with(event)) world_.count("cluster.", event);
   }
   if (note.starts_with("following") && says("spare")) world_.count("cluster.", "followed_a_fallback");
+  // An applier commits as a worker does, and so meets the false alarms that some seeds raise. Its standby hears why.
+  const bool is_appliers_doubt =
+      world_.has_had_false_alarm && says("stopped taking") && says("may be damaged");
   if (std::ranges::any_of(std::array{"have parted", "lost data", "never sent", "not sent", "cannot go back"},
                           says) ||
-      (says("damaged") && !world_.injector.has_had_io_error()))
+      (says("damaged") && !is_appliers_doubt && !world_.injector.has_had_io_error()))
     world_.violate("'", name_of_port(port_), "' says: ", note);
 }
 

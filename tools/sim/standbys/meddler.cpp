@@ -174,12 +174,23 @@ void Meddler::fail_over(Host& /*host*/) {
 
 // One host at most is left out of the voters.
 void Meddler::change_duty(Host& host) {
+  if (cluster_.forwards && world_.plan.seed % 4 == 3) return change_right_to_write(host);
   network_.edit_record([&](cluster::Record& record) {
     record.preferred.clear();
     for (auto& [name, peer] : record.peers) {
       const bool follows = name == host_names[host.index] && peer.duty == cluster::Duty::vote;
       peer.duty = follows ? cluster::Duty::follow : cluster::Duty::vote;
     }
+  });
+}
+
+// Its requests are most likely on their way if the primary's relay is paused.
+void Meddler::change_right_to_write(Host& host) {
+  const cluster::Name& name = host_names[host.index];
+  host.was_denied_writes = true;
+  pause_relay(primary());
+  network_.edit_record([&](cluster::Record& record) {
+    record.may_write(name) ? record.deny_writes({name}) : record.allow_writes({});
   });
 }
 

@@ -45,6 +45,7 @@ class Meddler {
   void switch_to(Host& host);
   void fail_over(Host& host);
   void change_duty(Host& host);
+  void change_right_to_write(Host& host);
   void put_back_disk(Host& host);
   void restore(Host& host);
   void set_trap(Host& host);

@@ -1,5 +1,7 @@
 #include "standbys/network.h"
 
+#include "standbys/director.h"
+
 namespace wharf::sim {
 namespace {
 
@@ -9,7 +11,7 @@ constexpr Nanos etcd_timeout = 10 * millisecond;
 
 Network::Network(World& world)
     : world_(world), random_(world.random), delay_max_(random_.pick({50, 300, 1000}) * microsecond) {
-  if (world.plan.focus == "failovers") return;
+  if (has_light_work(world.plan)) return;
   loss_one_in_ = random_.pick({0, 0, 0, 100, 10});
   repeat_one_in_ = random_.pick({0, 0, 20});
   straggler_one_in_ = random_.pick({0, 0, 500, 30});

@@ -20,7 +20,8 @@ cluster::EngineOptions engine_options(const Cluster& cluster) {
       .log_keep_bytes = segments * plan.options.geometry.segment_bytes,
       .copy_bytes_per_second = plan.seed / 32 % 2 * (10 << 20),
       .check_bytes_per_second = !cluster.has_light_work && plan.seed / 64 % 4 == 0 ? uint64_t{2} << 30 : 0,
-      .handle = node_options(plan)};
+      .handle = node_options(plan),
+      .installs_later = true};
 }
 
 class Relay {
@@ -81,7 +82,9 @@ class Relay {
   }
 
   void mark_term_once(const cluster::Record& record) {
-    if (has_marked_term_ || record.opener.empty() || engine_.confirmed().term != record.opened.term) return;
+    if (has_marked_term_ || engine_.is_installing() || record.opener.empty() ||
+        engine_.confirmed().term != record.opened.term)
+      return;
     has_marked_term_ = true;
     const Nanos start = world_.now();
     host_.has_term_marks = false;
@@ -108,7 +111,8 @@ class Relay {
       world_.violate("a confirmed commit was lost: '", host_names[host_.index], "' lacks ",
                      to_string(checked_));
     if (host_.confirmed.number > newest.number && newest == checked_) checked_ = newest = host_.confirmed;
-    if (host_.wants_image && elected_ && elected_->record().voters.size() > 1 && host_.confirmed.number != 0)
+    if (host_.wants_image && !engine_.is_installing() && elected_ && elected_->record().voters.size() > 1 &&
+        host_.confirmed.number != 0)
       take_image();
   }
 
@@ -174,8 +178,9 @@ class Relay {
     if (engine_.has_history() && list.is_stored() && !lagging.leads() &&
         !list.has_peer(host_names[host_.index]))
       world_.violate("'", host_names[host_.index], "' has a copy that does not list it");
-    host_.may_be_promoted = host_.standing.is_sure && lagging.problems(loop_.now()).empty();
-    if (cluster_.primary == host_.index) obey_operator(lagging);
+    host_.may_be_promoted =
+        engine_.has_history() && host_.standing.is_sure && lagging.problems(loop_.now()).empty();
+    if (cluster_.primary == host_.index && !engine_.is_installing()) obey_operator(lagging);
   }
 
   // As `wharf cluster demote --to` here, and then `promote` on the heir once that has every commit.

@@ -1,7 +1,9 @@
 // A client of one node. It neither knows nor asks whether that is the primary.
 #include "api/for_bindings.h"
+#include "api/state.h"
 #include "base/scope_exit.h"
 #include "standbys/cluster.h"
+#include "wharf/interactive.h"
 #include "wharf/operations.h"
 #include "workload/excuses.h"
 
@@ -30,7 +32,7 @@ class NodeClient {
         call.require_excuse(error);
       }
       const Nanos usual = world_.plan.sync_time + 100 * microsecond;
-      const bool rests = world_.actions_left <= 0 || presumed_role(database_) == Role::standby;
+      const bool rests = world_.actions_left <= 0 || !may_write();
       const uint64_t nap = cluster_.has_light_work
                                ? random_.below(world_.plan.seed % 2 == 0 ? 8 * millisecond : 40 * millisecond)
                                : random_.scaled(microsecond, rests ? 40 * usual : usual);
@@ -39,7 +41,11 @@ class NodeClient {
   }
 
  private:
+  bool may_write() { return cluster_.forwards || presumed_role(database_) != Role::standby; }
+  const Region& region() const { return Database::State::engine_behind(database_).handle().log().region(); }
+
   void act(Call& call) {
+    if (cluster_.forwards && random_.one_in(3)) return keep_tally();
     // Once the faults have stopped, it writes only until one more commit has been acknowledged.
     const uint64_t choice = world_.actions_left < 0 ? 20 + random_.below(12) : random_.below(32);
     if (choice == 1) return write_many();
@@ -59,7 +65,9 @@ class NodeClient {
   }
 
   void act_lightly() {
-    if (world_.actions_left >= 0 && presumed_role(database_) == Role::primary && !random_.one_in(3))
+    if (cluster_.forwards && random_.one_in(2)) return keep_tally();
+    if (world_.actions_left >= 0 && (cluster_.forwards || presumed_role(database_) == Role::primary) &&
+        !random_.one_in(3))
       return write(random_.between(6, 13));
     if (random_.one_in(4)) return ask_for_role();
     const State newest = ledger_.newest_seen();
@@ -99,8 +107,10 @@ class NodeClient {
     State state = 0;
     const auto body = [&](Transaction& transaction) {
       ledger_.note_refused(std::exchange(state, 0));
+      if (cluster_.forwards && random_.one_in(4)) ledger_.check_rows(transaction, table_);
       state = ledger_.change(transaction, table_, rows);
     };
+    const bool may_forward = region()->node.may_forward.load() != 0;
     try {
       if (way < 10) {
         database_.update(body);
@@ -108,6 +118,8 @@ class NodeClient {
         const Ticket ticket = database_.update_deferred(body);
         ledger_.tickets.emplace_back(ticket, state);
         return;
+      } else if (way == 16 && cluster_.forwards) {
+        interact(body);
       } else {
         Transaction transaction = way == 14 ? database_.begin_exclusive() : database_.begin();
         body(transaction);
@@ -115,10 +127,70 @@ class NodeClient {
       }
     } catch (const Error& error) {
       if (error.code() != Errc::outcome_unknown) ledger_.note_refused(state);
+      if (error.code() == Errc::not_primary && may_forward && !host_.was_denied_writes)
+        world_.violate("a host that may write said: ", error.what());
       throw;
     }
     ledger_.note_seen(state);
     --world_.actions_left;
+    world_.injector.at_commit();
+  }
+
+  void interact(const auto& body) {
+    InteractiveTransaction transaction(database_.begin_durable());
+    transaction.set_kind(1);
+    transaction.mark();
+    body(transaction);
+    if (!transaction.secure()) {
+      transaction.retract();
+      std::ignore = transaction.advance();
+      body(transaction);
+    }
+    transaction.commit();
+  }
+
+  void keep_tally() {
+    Tally& tally = cluster_.tally;
+    const Table table = snapshot_needing_no_host(database_).find_table("tally").value();
+    const Tally::Session session{host_.index + 1, region().header().session};
+    if (world_.actions_left < 0 || random_.one_in(3)) {
+      const auto take = [&] { return database_.snapshot(Freshness::latest()); };
+      return tally.check(take, table, session);
+    }
+    std::vector<Tally::Entry> entries(random_.one_in(4) ? random_.between(2, 5) : 1);
+    std::ranges::generate(entries, [&] { return tally.begin(session); });
+    const auto body = [&](Transaction& transaction, size_t index = 0) {
+      tally.write(transaction, table, entries[index]);
+    };
+    const bool may_forward = region()->node.may_forward.load() != 0;
+    std::vector<Ticket> tickets;
+    try {
+      if (entries.size() > 1) {
+        database_.update_many(entries.size(), body, tickets);
+      } else if (random_.one_in(4)) {
+        InteractiveTransaction transaction(database_.begin_durable());
+        body(transaction);
+        tally.raise_high_mark(transaction, table, entries[0]);
+        world_.scheduler.sleep(static_cast<Nanos>(random_.scaled(microsecond, 20 * millisecond)));
+        transaction.commit();
+      } else if (random_.one_in(4)) {
+        Transaction transaction = random_.one_in(2) ? database_.begin_exclusive() : database_.begin();
+        body(transaction);
+        transaction.commit();
+      } else {
+        database_.update(body);
+      }
+    } catch (const Error& error) {
+      for (size_t index = tickets.size(); index < entries.size(); ++index) {
+        const bool is_in_doubt = index == tickets.size() && error.code() == Errc::outcome_unknown;
+        is_in_doubt ? tally.note_unknown(entries[index]) : tally.note_refused(entries[index]);
+      }
+      if (error.code() == Errc::not_primary && may_forward && !host_.was_denied_writes)
+        world_.violate("a host that may write said: ", error.what());
+      throw;
+    }
+    if (!tickets.empty()) database_.wait(tickets.back());
+    for (const Tally::Entry entry : entries) tally.note_acknowledged(entry);
     world_.injector.at_commit();
   }
 

@@ -80,6 +80,8 @@ void Client::dispatch(Action action) {
       return transact(ordinary, false);
     case Action::exclusive:
       return transact(world_.random.one_in(8) ? large : ordinary, true);
+    case Action::interact:
+      return interact();
     case Action::blind_write:
       return write_blindly();
     case Action::large_transaction:

@@ -4,6 +4,7 @@
 #include <list>
 #include <span>
 
+#include "wharf/interactive.h"
 #include "workload/bodies.h"
 #include "workload/excuses.h"
 
@@ -65,6 +66,8 @@ class Client {
   void note_batch(std::span<Record* const> members, std::span<const Ticket> tickets);
   void dawdle(Writer& writer, uint32_t attempts);
   void transact(const Body& body, bool exclusive);
+  void interact();
+  bool secure_step(InteractiveTransaction& transaction, const Record& record, size_t first);
   void write_blindly();
   void bulk_load();
   void read(bool everything);

@@ -1,0 +1,3 @@
+module wharfdb
+
+go 1.19

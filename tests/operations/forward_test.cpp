@@ -1,0 +1,608 @@
+// Writing on a standby, with the test in the place of the relays.
+#include <future>
+
+#include "api/for_bindings.h"
+#include "operations/fixture.h"
+#include "support/error_of.h"
+#include "support/host_pair.h"
+#include "txn/engine.h"
+#include "txn/forward/digest.h"
+#include "txn/forward/host_claims.h"
+#include "wharf/feed.h"
+#include "wharf/interactive.h"
+
+namespace wharf::test {
+namespace {
+
+using namespace std::chrono_literals;
+
+class Forwarding : public testing::Test {
+ protected:
+  explicit Forwarding(const Options& options = tiny_options()) : options_(options) {
+    options_.timeout = patience;
+    put_rows(Database::open(standby_path_, options_), "t", {{"k", "0"}});
+    hosts_.emplace(standby_path_, primary_path_, options_);
+    standby_ = Database::open(standby_path_, options_);
+    primary_ = Database::open(primary_path_, options_);
+    table_ = standby().table("t");
+    put(standby(), "k", "0");  // so its channel is open
+  }
+
+  HostPair& hosts() { return hosts_.value(); }
+  Database& standby() { return standby_.value(); }
+  Database& primary() { return primary_.value(); }
+  Database hurried_standby() {
+    Options options = options_;
+    options.timeout = 100ms;
+    return Database::open(standby_path_, options);
+  }
+
+  Position put(Database& on, Bytes key, Bytes value) {
+    return on.update([&](Transaction& writes) { writes.put(table_, key, value); });
+  }
+  void increment(Transaction& writes) const {
+    writes.put(table_, "k", std::to_string(std::stoi(writes.get(table_, "k").value()) + 1));
+  }
+  std::future<void> increment_later(Database& on, std::atomic<int>* runs = nullptr) {
+    return std::async(std::launch::async, [&, runs] {
+      on.update([&](Transaction& writes) {
+        if (runs != nullptr) ++*runs;
+        increment(writes);
+      });
+    });
+  }
+  std::future<void> add_later(Database& on) {
+    return std::async(std::launch::async,
+                      [&] { on.update([&](Transaction& writes) { writes.add(table_, "n", 1); }); });
+  }
+  std::optional<std::string> get(Database& on, Bytes key = "k") { return on.snapshot().get(table_, key); }
+  uint64_t counter() { return load<uint64_t>(get(standby(), "n").value_or(pack(uint64_t{0})).data()); }
+  // Starts a commit, and waits until `count` has risen.
+  std::future<void> until(uint64_t (HostPair::*count)() const,
+                          const std::function<std::future<void>()>& start) {
+    const uint64_t before = (hosts().*count)();
+    std::future<void> commit = start();
+    EXPECT_TRUE(eventually([&] { return (hosts().*count)() > before; }));
+    return commit;
+  }
+
+  TempDir dir_;
+  const std::string standby_path_ = dir_.file("standby"), primary_path_ = dir_.file("primary");
+  Options options_;
+  std::optional<HostPair> hosts_;
+  std::optional<Database> standby_, primary_;
+  Table table_;
+};
+
+TEST(Digests, AreThoseOfSipHash) {
+  using txn::forward::Digest;
+  const txn::forward::DigestKey key{0x0706050403020100, 0x0f0e0d0c0b0a0908};
+  EXPECT_EQ(txn::forward::Hasher(key).finish(), (Digest{0xe6a825ba047f81a3, 0x930255c71472f66d}));
+  std::string bytes;
+  for (char byte = 0; byte < 63; ++byte) bytes += byte;
+  for (size_t piece = 1; piece <= bytes.size(); ++piece) {
+    txn::forward::Hasher hasher(key);
+    for (size_t at = 0; at < bytes.size(); at += piece) hasher.add(Bytes(bytes).substr(at, piece));
+    EXPECT_EQ(hasher.finish(), (Digest{0x4a83502f77d15051, 0x7cbd3f979a063e50})) << piece;
+  }
+}
+
+TEST_F(Forwarding, EveryKindOfWriteReachesBothHostsAndItsOwnTablesStayHidden) {
+  put_rows(standby(), "old", {{"a", "1"}});
+  standby().update([&](Transaction& writes) {
+    for (const char* key : {"a", "b", "c", "d", "z"}) writes.put(table_, key, key);
+    writes.add(table_, "n", 5);
+  });
+  Transaction writes = standby().begin();
+  writes.erase(table_, Range{"b", "d"});
+  writes.put(table_, "c", std::string(20'000, 'c'));
+  writes.erase(table_, "a");
+  writes.erase(table_, Range{"y", std::nullopt});
+  writes.add(table_, "n", 2);
+  writes.drop_table(writes.find_table("old").value());
+  const Table made = writes.create_table("old");
+  writes.put(made, "b", "2");
+  standby().wait(writes.commit_deferred());
+  const Contents expected{
+      {"old", {{"b", "2"}}},
+      {"t", {{"c", std::string(20'000, 'c')}, {"d", "d"}, {"k", "0"}, {"n", pack(uint64_t{7})}}}};
+  EXPECT_EQ(contents_of(standby().snapshot(Freshness::local())), expected);
+  EXPECT_EQ(contents_of(primary().snapshot()), expected);
+  EXPECT_EQ(primary().table("old"), made);
+  expect_sound(primary());
+}
+
+InteractiveTransaction having_done(Database& on, const std::function<void(Transaction&)>& work) {
+  InteractiveTransaction transaction(on.begin_durable(), [] { return 1s; });
+  transaction.set_kind(1);
+  for (;;) {
+    transaction.mark();
+    work(transaction);
+    if (transaction.secure()) return transaction;
+    transaction.retract();
+    EXPECT_TRUE(transaction.advance());
+  }
+}
+
+TEST_F(Forwarding, InteractiveTransactionsOnBothHostsTakeTurnsAtARow) {
+  {
+    std::vector<std::jthread> crowd;
+    for (Database* const host : {&standby(), &standby(), &primary(), &primary()}) {
+      crowd.emplace_back([&, host] {
+        for (int count = 0; count < 20; ++count)
+          EXPECT_NO_THROW(having_done(*host, [&](Transaction& writes) { increment(writes); }).commit());
+      });
+    }
+  }
+  EXPECT_EQ(get(standby()), "80");
+}
+
+TEST_F(Forwarding, AStandbysLocksEndWithItsTransactionOrItsLink) {
+  const auto count = [&](Transaction& writes) { increment(writes); };
+  const auto count_on_primary = [&] { std::jthread([&] { having_done(primary(), count).commit(); }).join(); };
+  having_done(standby(), count).rollback();
+  count_on_primary();
+  InteractiveTransaction holder = having_done(standby(), count);
+  hosts().lose_links();
+  count_on_primary();
+  EXPECT_EQ(error_of([&] { holder.commit(); }), Errc::conflict);
+  EXPECT_EQ(get(standby()), "2");
+}
+
+TEST_F(Forwarding, HostsDrawDifferentNumbers) {
+  put(primary(), "k", "0");
+  const auto draw = [&](Database& on) {
+    return InteractiveTransaction(on.begin_durable()).draw_number(table_, 100);
+  };
+  EXPECT_TRUE(eventually([&] { return draw(standby()).value() % 32 != draw(primary()).value() % 32; }));
+}
+
+TEST_F(Forwarding, AHighMarkIsMergedOnThePrimary) {
+  const auto raise = [&](Bytes rivals) {
+    put(standby(), "mark", "n=3");
+    InteractiveTransaction transaction(standby().begin_durable());
+    transaction.treat_reads(table_, InteractiveTransaction::Reads::unnoted);
+    transaction.put(table_, "mark", "n=5");
+    EXPECT_TRUE(transaction.keep_highest(table_, "mark", 1));
+    put(primary(), "mark", rivals);
+    return error_of([&] { transaction.commit(); }) == Errc::conflict ? "conflict"
+                                                                     : get(standby(), "mark").value();
+  };
+  EXPECT_EQ(raise("n=4"), "n=5");
+  EXPECT_EQ(raise("n=6"), "n=6");
+  EXPECT_EQ(raise("n=2"), "conflict");
+}
+
+TEST_F(Forwarding, WhatWasReadIsCheckedOnThePrimary) {
+  using Step = std::function<void(Transaction&)>;
+  const auto conflicts = [&](const Step& read, const Step& rival) {
+    Transaction mine = standby().begin();
+    read(mine);
+    mine.put(table_, "mine", "");
+    primary().update(rival);
+    return error_of([&] { mine.commit(); }) == Errc::conflict;
+  };
+  const auto putting = [&](const char* key) {
+    return [&, key](Transaction& its) { its.put(table_, key, "new"); };
+  };
+  const auto creating = [](const char* name) { return [name](Transaction& its) { its.create_table(name); }; };
+  const Step scan = [&](Transaction& mine) {
+    for ([[maybe_unused]] auto row : mine.scan(table_, Range::prefix("p"))) {
+    }
+  };
+  EXPECT_TRUE(conflicts([&](Transaction& mine) { std::ignore = mine.get(table_, "k"); }, putting("k")));
+  EXPECT_FALSE(conflicts([&](Transaction& mine) { std::ignore = mine.get(table_, "k"); }, putting("j")));
+  EXPECT_TRUE(
+      conflicts([&](Transaction& mine) { std::ignore = mine.get(table_, "absent"); }, putting("absent")));
+  EXPECT_TRUE(conflicts(scan, putting("p1")));
+  EXPECT_FALSE(conflicts(scan, putting("q")));
+  EXPECT_TRUE(conflicts([](Transaction& mine) { std::ignore = mine.find_table("u"); }, creating("u")));
+  EXPECT_TRUE(conflicts([](Transaction& mine) { std::ignore = mine.table_names(); }, creating("v")));
+  const Table doomed = standby().table("v");
+  EXPECT_TRUE(conflicts([&](Transaction& mine) { mine.put(doomed, "", ""); },
+                        [&](Transaction& its) { its.drop_table(doomed); }));
+}
+
+TEST_F(Forwarding, ACommitWhoseVerdictIsLostTakesEffectOnce) {
+  hosts().hold({.verdicts = true});
+  std::future<void> commit = until(&HostPair::winners, [&] { return add_later(standby()); });
+  hosts().lose_links();
+  commit.get();
+  EXPECT_EQ(counter(), 1U);
+}
+
+TEST_F(Forwarding, ACommitWhoseReceiptItsOwnFutureHasOverwrittenIsInDoubt) {
+  hosts().hold({.verdicts = true});
+  std::future<void> commit = until(&HostPair::winners, [&] { return add_later(standby()); });
+  primary().update([](Transaction& writes) {
+    const Table receipts = writes.find_table("__wharf_receipts__").value();
+    Rows later;
+    for (const auto [key, value] : writes.scan(receipts))
+      later.emplace(key, pack(load<uint64_t>(value.data()) + 9, uint64_t{}));
+    for (const auto& [key, value] : later) writes.put(receipts, key, value);
+  });
+  hosts().lose_links();
+  EXPECT_EQ(error_of([&] { commit.get(); }), Errc::outcome_unknown);
+  EXPECT_EQ(counter(), 1U);
+}
+
+TEST_F(Forwarding, ARequestThatIsLostIsSentAgain) {
+  hosts().hold({.requests = true});
+  std::future<void> commit = until(&HostPair::requests, [&] { return add_later(standby()); });
+  hosts().lose_links();
+  commit.get();
+  EXPECT_EQ(counter(), 1U);
+}
+
+TEST_F(Forwarding, UpdatesOnBothHostsOutliveAFailoverThatUndoesThem) {
+  hosts().hold({.commits = true});
+  std::future<void> forwarded = until(&HostPair::winners, [&] { return add_later(standby()); });
+  const uint64_t commits = primary().stats().commits;
+  std::future<void> own = add_later(primary());
+  ASSERT_TRUE(eventually([&] { return primary().stats().commits > commits; }));
+  hosts().fail_over();
+  forwarded.get();
+  own.get();
+  EXPECT_EQ(counter(), 2U);
+}
+
+TEST_F(Forwarding, AnUpdateWhoseEpochWasNeverHeardOfIsRunAgain) {
+  hosts().hold({.commits = true}, /*at_once=*/true);
+  handle_of(primary()).log().region()->history.epoch.store(12345);  // as when a primary loses a link
+  const uint64_t commits = primary().stats().commits;
+  std::future<void> own = add_later(primary());
+  ASSERT_TRUE(eventually([&] { return primary().stats().commits > commits; }));
+  hosts().fail_over();
+  own.get();
+  EXPECT_EQ(counter(), 1U);
+}
+
+TEST_F(Forwarding, AForwardedTicketDoesNotVouchForADeferredCommitThatIsLost) {
+  const auto add = [&](Transaction& writes) { writes.add(table_, "n", 1); };
+  hosts().hold({.commits = true}, /*at_once=*/true);
+  const Ticket lost = primary().update_deferred(add);
+  hosts().ban_writes();
+  std::future<Ticket> later = std::async(std::launch::async, [&] { return primary().update_deferred(add); });
+  EXPECT_EQ(later.wait_for(100ms), std::future_status::timeout);
+  hosts().fail_over();
+  EXPECT_EQ(error_of([&] { later.get(); }), Errc::outcome_unknown);
+  EXPECT_EQ(error_of([&] { primary().wait(lost); }), Errc::outcome_unknown);
+  EXPECT_EQ(counter(), 0U);
+}
+
+TEST_F(Forwarding, APlainTransactionOutlivesAFailoverOnEitherHost) {
+  Transaction forwarded = standby().begin(), own = primary().begin(), loser = primary().begin();
+  increment(loser);
+  increment(forwarded);
+  own.put(table_, "own", "");
+  hosts().fail_over();
+  forwarded.commit();
+  own.commit();
+  EXPECT_EQ(error_of([&] { loser.commit(); }), Errc::conflict);
+  EXPECT_EQ(contents_of(primary().snapshot())["t"], (Rows{{"k", "1"}, {"own", ""}}));
+}
+
+TEST_F(Forwarding, AnUpdateThatOnlyReadsSeesEveryCommitThatHadReturned) {
+  for (int round = 1; round <= 60; ++round) {
+    put(primary(), "k", std::to_string(round));
+    std::optional<std::string> seen;
+    const auto body = [&](Transaction& reads) {
+      seen = reads.get(table_, "k");
+      if (round % 3 == 0) reads.await_durable();
+      if (round % 3 == 1) throw std::domain_error("no");
+    };
+    EXPECT_EQ(succeeds([&] { standby().update(body); }), round % 3 != 1);
+    EXPECT_EQ(seen, std::to_string(round));
+  }
+}
+
+TEST_F(Forwarding, UnansweredRequestsFormAChainThatWinsWhole) {
+  hosts().hold({.requests = true});
+  std::vector<std::future<void>> commits;
+  commits.reserve(8);
+  for (int writer = 0; writer < 8; ++writer)
+    commits.push_back(until(&HostPair::requests, [&] { return increment_later(standby()); }));
+  hosts().hold({});
+  for (std::future<void>& commit : commits) commit.get();
+  EXPECT_EQ(get(primary()), "8");
+  EXPECT_LT(standby().stats().conflicts, 7U);  // a body that is paused for long is sent as it is
+}
+
+TEST_F(Forwarding, ASlowBodyIsNotStarvedByThePrimarysWriters) {
+  std::atomic<int> rivals = 0;
+  {
+    const std::jthread rival([&](const std::stop_token& stop) {
+      for (; !stop.stop_requested(); ++rivals) increment_later(primary()).get();
+    });
+    ASSERT_TRUE(eventually([&] { return rivals > 0; }));
+    standby().update([&](Transaction& writes) {
+      increment(writes);
+      std::this_thread::sleep_for(30ms);
+    });
+  }
+  EXPECT_EQ(get(standby()), std::to_string(rivals + 1));
+}
+
+TEST_F(Forwarding, APlaceInLineHoldsUpOnlyOtherPlacesUntilItIsGranted) {
+  using txn::Claims;
+  Claims& claims = Database::State::engine_behind(primary()).claims();
+  txn::ReadSet reads;
+  reads.add(table_.id, txn::Read::Kind::point, "k");
+  txn::WriteSet writes;
+  writes.erase(table_.id, "k");
+  const Claims::Rank older{LogPosition{1}}, younger{LogPosition{3}};
+  const auto waits = [&](Claims::Rank rank, Claims::Cleared cleared) {
+    return claims.has_elder_besides(0, &writes, rank, cleared);
+  };
+  const Claims::Held place = claims
+                                 .claim(0, reads, txn::Breadth::reads, LogPosition{2}, Claims::duration_max,
+                                        std::nullopt, Claims::Kind::place_in_line)
+                                 .value();
+  const Claims::Cleared joined_before = claims.join_line();
+  EXPECT_FALSE(waits(younger, {}));
+  EXPECT_TRUE(waits(younger, joined_before));
+  EXPECT_FALSE(waits(older, joined_before));
+  put(primary(), "k", "1");
+  put(standby(), "k", "2");
+  EXPECT_TRUE(claims.holds(place));
+
+  claims.grant(place);
+  EXPECT_TRUE(waits(younger, {}));
+  EXPECT_TRUE(waits(older, claims.join_line()));
+  EXPECT_FALSE(waits(older, joined_before));  // or a stream of grants could starve it
+  EXPECT_FALSE(waits(older, {}));
+  claims.release(place);
+}
+
+// The line for one key, as two other hosts' appliers keep it. A claim is timed from the first look at it, and no step here
+// relies on one that has been looked at before.
+class Line : public Forwarding {
+ protected:
+  using Claims = txn::Claims;
+  using HostClaims = txn::forward::HostClaims;
+  static constexpr uint32_t group_max = HostClaims::group_max;
+
+  void list_keys(txn::ReadSet& reads, txn::WriteSet& writes) const {
+    reads.add(table_.id, txn::Read::Kind::point, "k");
+    writes.erase(table_.id, "k");
+  }
+  void lose(HostClaims& host, uint32_t slot, uint64_t arrived_at, uint64_t losses = 0) {
+    host.join_line(slot, std::bind_front(&Line::list_keys, this), {.rerun = 1, .losses = losses},
+                   LogPosition{arrived_at});
+  }
+  // A thread never waits for its own claims, so another asks.
+  std::chrono::milliseconds length_of_turn() {
+    txn::ReadSet reads;
+    txn::WriteSet writes;
+    list_keys(reads, writes);
+    const auto ask = [&] { return claims_.duration_of_elder(writes, {LogPosition{2}}); };
+    return std::chrono::milliseconds(std::async(std::launch::async, ask).get() / 1'000'000);
+  }
+
+  Claims& claims_ = Database::State::engine_behind(primary()).claims();
+  HostClaims crowded_{claims_}, quiet_{claims_};
+};
+
+TEST_F(Line, ACrowdOnOneHostTakesItsTurnsInGroupsAndStarvesNoOtherHost) {
+  for (uint32_t slot = 0; slot < 200; ++slot) lose(crowded_, slot, slot < group_max ? 1 : 3);
+  EXPECT_TRUE(crowded_.grant_turns(0));
+  for (uint32_t slot = 0; slot < 200; ++slot) EXPECT_EQ(crowded_.has_turn(slot), slot < group_max);
+  lose(quiet_, 0, 2);
+  EXPECT_FALSE(quiet_.grant_turns(0));
+  for (uint32_t slot = 0; slot < group_max; ++slot) crowded_.forget(slot);
+  EXPECT_FALSE(crowded_.grant_turns(0));
+  EXPECT_TRUE(quiet_.grant_turns(0));
+  quiet_.forget(0);
+  EXPECT_TRUE(crowded_.grant_turns(0));
+  EXPECT_TRUE(crowded_.has_turn(group_max));
+}
+
+TEST_F(Line, ALoserDoesNotKeepTheRankOfAnOlderOneThatHasWon) {
+  lose(crowded_, 0, 1);
+  lose(crowded_, 1, 3);
+  EXPECT_TRUE(crowded_.grant_turns(0));
+  crowded_.forget(0);
+  lose(crowded_, 1, 4, 1);
+  lose(quiet_, 0, 2);
+  EXPECT_TRUE(quiet_.grant_turns(0));
+  EXPECT_FALSE(crowded_.grant_turns(0));
+}
+
+// Its worker may be dead, and then everybody waits for all of that time.
+TEST_F(Line, ManyLossesEarnNoLongerTurn) {
+  lose(quiet_, 0, 1, 12);
+  EXPECT_TRUE(quiet_.grant_turns(0));
+  EXPECT_EQ(length_of_turn(), 10ms);
+}
+
+TEST_F(Line, ATurnThatRunsOutEarnsOneOfTwiceTheLength) {
+  lose(quiet_, 0, 1);
+  EXPECT_TRUE(quiet_.grant_turns(0));
+  while (quiet_.tend()) std::this_thread::sleep_for(1ms);
+  lose(quiet_, 0, 2, 1);
+  EXPECT_TRUE(quiet_.grant_turns(0));
+  EXPECT_EQ(length_of_turn(), 20ms);
+}
+
+TEST_F(Line, ACrowdOnThePrimaryLeavesSeatsForOtherHosts) {
+  txn::ReadSet reads;
+  reads.add(table_.id, txn::Read::Kind::point, "other");
+  std::vector<Claims::Held> seats;
+  while (const auto held =
+             claims_.claim(0, reads, txn::Breadth::reads, LogPosition{1}, Claims::duration_max, std::nullopt))
+    seats.push_back(*held);
+  lose(quiet_, 0, 2);
+  EXPECT_TRUE(quiet_.grant_turns(0));
+  lose(crowded_, 0, 3);
+  EXPECT_FALSE(crowded_.grant_turns(0));
+  for (const Claims::Held held : seats) claims_.release(held);
+}
+
+TEST_F(Forwarding, UpdateManyKeepsItsOrderThroughLossesAndEndsAtAnException) {
+  std::vector<Ticket> tickets;
+  bool has_met_rival = false;
+  const auto body = [&](Transaction& writes, size_t index) {
+    if (index == 70) throw std::domain_error("no");
+    const std::string before = writes.get(table_, "list").value_or("");
+    if (index % 10 == 3) return;
+    if (index == 5) increment(writes);
+    if (index == 6 && !std::exchange(has_met_rival, true)) increment_later(primary()).get();
+    writes.put(table_, "list", before + static_cast<char>(index));
+  };
+  EXPECT_THROW(standby().update_many(80, body, tickets), std::domain_error);
+  std::string expected;
+  for (char index = 0; index < 70; ++index) expected.append(index % 10 == 3 ? 0 : 1, index);
+  EXPECT_EQ(get(primary(), "list"), expected);
+  EXPECT_EQ(get(primary()), "2");
+  ASSERT_EQ(tickets.size(), 70U);
+  EXPECT_TRUE(
+      std::ranges::is_sorted(tickets, {}, [&](Ticket ticket) { return primary().point_of(ticket).number; }));
+}
+
+TEST_F(Forwarding, UpdateManyLeavesOnlyOneBodyInDoubtWithoutATicket) {
+  Database hurried = hurried_standby();
+  hosts().hold({.requests = true});
+  std::vector<Ticket> tickets;
+  const auto add = [&](Transaction& writes, size_t /*index*/ = 0) { writes.add(table_, "n", 1); };
+  ASSERT_TRUE(eventually(
+      [&] { return error_of([&] { hurried.update_many(5, add, tickets); }) == Errc::outcome_unknown; }));
+  hosts().hold({});
+  EXPECT_LE(counter(), tickets.size() + 1);
+  if (tickets.empty()) return;  // it was paused after its first body
+  EXPECT_EQ(error_of([&] { std::ignore = hurried.update_deferred(add); }), Errc::outcome_unknown);
+  EXPECT_EQ(error_of([&] { hurried.wait(tickets.back()); }), Errc::outcome_unknown);
+  EXPECT_TRUE(eventually([&] { return succeeds([&] { std::ignore = hurried.update_deferred(add); }); }));
+}
+
+TEST_F(Forwarding, UpdateManyGoesOnWhenItsHostStopsBeingThePrimary) {
+  std::vector<Ticket> tickets;
+  bool has_failed_over = false;
+  const auto body = [&](Transaction& writes, size_t index) {
+    if (index == 40 && !std::exchange(has_failed_over, true)) hosts().fail_over();
+    writes.add(table_, "n", 1);
+  };
+  primary().update_many(80, body, tickets);
+  primary().wait(tickets.back());
+  EXPECT_EQ(counter(), 80U);
+}
+
+TEST_F(Forwarding, ThePrimarysErrorIsTheCallers) {
+  EXPECT_EQ(error_of([&] { standby().update([&](Transaction& writes) { writes.add(table_, "k", 1); }); }),
+            Errc::invalid_argument);
+  EXPECT_EQ(get(primary()), "0");
+}
+
+TEST_F(Forwarding, WhatCannotBeForwardedIsRefused) {
+  const Table empty = standby().table("empty");
+  EXPECT_EQ(error_of([&] { std::ignore = standby().bulk_load(empty); }), Errc::not_primary);
+  EXPECT_EQ(error_of([&] { put(standby(), "k", std::string(limits::forwarded_bytes_max, 'x')); }),
+            Errc::limit_exceeded);
+  hosts().allow(false);
+  EXPECT_EQ(error_of([&] { put(standby(), "k", "1"); }), Errc::not_primary);
+  EXPECT_EQ(error_of([&] { std::ignore = standby().begin(); }), Errc::not_primary);
+  EXPECT_EQ(get(primary()), "0");
+}
+
+TEST_F(Forwarding, AnExclusiveTransactionShutsOutEveryHostUntilItEnds) {
+  Transaction holder = standby().begin_exclusive();
+  Options hurried = options_;
+  hurried.timeout = 20ms;
+  Database rival = Database::open(primary_path_, hurried);
+  EXPECT_EQ(error_of([&] { put(rival, "k", "rival"); }), Errc::busy);
+  EXPECT_EQ(error_of([&] { std::ignore = standby().begin_exclusive({.timeout = 20ms}); }), Errc::busy);
+  std::future<void> waiter = until(&HostPair::requests, [&] { return increment_later(standby()); });
+  increment(holder);
+  Snapshot left = holder.commit_and_read();
+  waiter.get();
+  EXPECT_EQ(get(standby()), "2");
+  EXPECT_EQ(contents_of(std::move(left))["t"], (Rows{{"k", "1"}}));
+  standby().begin_exclusive().rollback();
+  put(primary(), "k", "free");
+}
+
+TEST_F(Forwarding, AnExclusiveTransactionThatHasLostTheGateCommitsNothing) {
+  Transaction holder = standby().begin_exclusive();
+  increment(holder);
+  hosts().lose_links();
+  put(primary(), "k", "rival");
+  EXPECT_EQ(error_of([&] { holder.commit(); }), Errc::conflict);
+
+  Transaction tentative = standby().begin_exclusive({.tentative = true});
+  put(primary(), "j", "waits only for a moment");
+  EXPECT_FALSE(tentative.confirm());
+  EXPECT_EQ(get(standby()), "rival");
+}
+
+TEST_F(Forwarding, AGuardedExclusiveTransactionOutlivesAFailoverUnlessItsRowHasChanged) {
+  for (Database* host : {&standby(), &primary()}) {
+    for (const char* rivals_key : {"other", "k"}) {
+      Transaction holder = host->begin_exclusive();
+      increment(holder);
+      guard_by_row(holder, table_, "k");
+      hosts().fail_over();
+      put(standby(), rivals_key, "100");
+      EXPECT_EQ(error_of([&] { std::ignore = holder.commit_and_read(); }),
+                *rivals_key == 'k' ? std::optional(Errc::conflict) : std::nullopt);
+      EXPECT_EQ(get(standby()), *rivals_key == 'k' ? "100" : host == &standby() ? "1" : "101");
+      hosts().fail_over();
+      put(primary(), "other", "");  // so that the first host leads again
+    }
+  }
+}
+
+TEST_F(Forwarding, AReadAfterOutcomeUnknownIsFinal) {
+  Database hurried = hurried_standby();
+  hosts().hold({.requests = true});
+  ASSERT_TRUE(
+      eventually([&] { return error_of([&] { add_later(hurried).get(); }) == Errc::outcome_unknown; }));
+  EXPECT_EQ(error_of([&] { get(hurried); }), Errc::busy);
+  hosts().allow(false);
+  EXPECT_EQ(error_of([&] { get(hurried); }), Errc::busy);
+  hosts().allow(true);
+  hosts().hold({});
+  const uint64_t seen = counter();
+  put(standby(), "k", "1");
+  EXPECT_EQ(counter(), seen);
+}
+
+TEST_F(Forwarding, TheFeedHasTheSendersLabelAndNoReceipts) {
+  const Point start = enable_feed(primary());
+  Options labelled = options_;
+  labelled.label = "gate 7";
+  Database sender = Database::open(standby_path_, labelled);
+  hosts().lose_links();
+  const Ticket ticket = sender.update_deferred([&](Transaction& writes) { increment(writes); });
+  Feed feed = primary().feed(start);
+  get(primary());
+  const auto commit = feed.next();
+  ASSERT_TRUE(commit);
+  EXPECT_EQ(commit->label, "gate 7");
+  EXPECT_EQ(commit->point, sender.point_of(ticket));
+}
+
+class LargeForwarding : public Forwarding {
+ protected:
+  LargeForwarding() : Forwarding(Options{}) {}
+};
+
+TEST_F(LargeForwarding, ALargeTransactionGoesInPartsAndStartsAgainWithTheLink) {
+  constexpr int rows = 6000;
+  const std::string value(1000, 'v');
+  hosts().hold({.requests = true});
+  std::future<void> commit = until(&HostPair::requests, [&] {
+    return std::async(std::launch::async, [&] {
+      standby().update([&](Transaction& writes) {
+        writes.add(table_, "n", 1);
+        for (int row = 0; row < rows; ++row) writes.put(table_, "row" + std::to_string(row), value);
+      });
+    });
+  });
+  hosts().lose_links();
+  commit.get();
+  EXPECT_EQ(counter(), 1U);
+  EXPECT_EQ(contents_of(standby().snapshot())["t"].size(), rows + 2U);
+  expect_sound(primary());
+}
+
+}  // namespace
+}  // namespace wharf::test
