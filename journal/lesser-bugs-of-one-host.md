@@ -20,7 +20,7 @@ Nothing changed in the code for these. Each is now in the manual, and its script
 | A file-size limit under 36 MiB | It is a requirement, and the refusal names it | troubleshooting |
 | `poll` gives `outcome_unknown` after a failed flush | That is the promised answer | exactly-once |
 | The doctor needs two minutes to name a snapshot | A shorter time would accuse the main job's own report | troubleshooting |
-| A Python body drops a coroutine | The program never ran that code | python |
+| A Python body drops a coroutine | The program never ran that code. It has since been [refused](python-bodies.md) | python |
 | No extended attributes; a grant beside a teammate's log; a restore in a user namespace | [Linux gives no way](bugs/opens-and-rights-that-stay.md) to set those rights. The first two refusals give the cure | rights |
 | The drop-in: `exit` in a signal handler (two rows), a lock on the whole file, another build's file, a write through a reader's pointer | POSIX or `lmdb.h` forbids three. The lock cannot be granted beside Wharf's own, and a program might delete a file that gave an error | lmdb-drop-in |
 

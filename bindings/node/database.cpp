@@ -117,7 +117,7 @@ napi_value write(const Call& call) {
   std::vector<Write> writes;
   for (napi_value given : call.items(call[2])) {
     const std::vector<napi_value> parts = call.items(given);
-    writes.push_back({call.unsigned_bigint(parts.at(0), "a table"), call.bytes(parts.at(1), "a key").copy()});
+    writes.push_back({call.unsigned_bigint(parts.at(0), "a table"), call.key(parts.at(1)).copy()});
     if (parts.size() > 2) writes.back().value = call.bytes(parts[2], "a value").copy();
   }
   Connection& connection = Connection::of(call);

@@ -25,6 +25,10 @@ std::u16string units_of(const Js& js, napi_value string) {
   return units;
 }
 
+[[noreturn]] void fail_half_pair(const char* what) {
+  throw TypeError(std::string(what) + " has half of a surrogate pair, which UTF-8 cannot hold");
+}
+
 struct Work {
   std::function<Finish()> run;
   napi_deferred promise = nullptr;
@@ -145,8 +149,7 @@ std::string Js::exact_text(napi_value value, const char* what) const {
     units.at(unit) >> 8 == escaped_zero >> 8 ? exact.append(1, static_cast<char>(units[unit]))
                                              : exact.append(rough, at, count);
   }
-  if (units_of(*this, string(exact)) != units)
-    throw TypeError(std::string(what) + " has half of a surrogate pair, which UTF-8 cannot hold");
+  if (units_of(*this, string(exact)) != units) fail_half_pair(what);
   return exact;
 }
 
@@ -167,8 +170,18 @@ Bytes Js::bytes(napi_value value, const char* what) const {
   return size == 0 ? Bytes(std::string()) : Bytes(wharf_bytes{data, size});
 }
 
+// Keys that differ only in half of a surrogate pair would be one key.
+Bytes Js::key(napi_value value, const char* what) const {
+  if (type_of(value) != napi_string) return bytes(value, what);
+  std::string rough = text(value, what);
+  if (rough.find(replacement_character) != std::string::npos &&
+      units_of(*this, string(rough)) != units_of(*this, value))
+    fail_half_pair(what);
+  return Bytes(std::move(rough));
+}
+
 Bound Js::bound(napi_value value) const {
-  return Bound(is_undefined(value) ? std::nullopt : std::optional(bytes(value, "a bound")));
+  return Bound(is_undefined(value) ? std::nullopt : std::optional(key(value, "a bound")));
 }
 
 std::vector<napi_value> Js::items(napi_value array) const {

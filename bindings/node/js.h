@@ -90,6 +90,7 @@ struct Js {
   std::string exact_text(napi_value value, const char* what) const;  // the inverse of `string`
   std::string name(napi_value value, const char* what) const;        // exact text that serves as a C string
   Bytes bytes(napi_value value, const char* what) const;
+  Bytes key(napi_value value, const char* what = "a key") const;
   Bound bound(napi_value value) const;
   std::vector<napi_value> items(napi_value array) const;
 

@@ -152,7 +152,7 @@ napi_value get(const Call& call) {
 // (connection, key, records, value, epoch, number)
 napi_value decode(const Call& call) {
   const wharf_point commit = call.point_at(4);
-  const Bytes key = call.bytes(call[1], "a key");
+  const Bytes key = call.key(call[1]);
   std::optional<Bytes> row;
   if (!call.is_undefined(call[3])) row.emplace(call.bytes(call[3], "a value"));
   const wharf_bytes row_bytes = row ? wharf_bytes(*row) : wharf_bytes{};

@@ -27,8 +27,7 @@ napi_value end(const Call& call) {
 
 napi_value get_from(wharf_txn* txn, const Call& call) {
   wharf_bytes value{};
-  return check(wharf_get(txn, table_of(call), call.bytes(call[3], "a key"), &value)) ? call.buffer(value)
-                                                                                     : nullptr;
+  return check(wharf_get(txn, table_of(call), call.key(call[3]), &value)) ? call.buffer(value) : nullptr;
 }
 
 napi_value get(const Call& call) {
@@ -74,13 +73,12 @@ napi_value point(const Call& call) {
 }
 
 napi_value put(const Call& call) {
-  check(
-      wharf_put(txn_of(call), table_of(call), call.bytes(call[3], "a key"), call.bytes(call[4], "a value")));
+  check(wharf_put(txn_of(call), table_of(call), call.key(call[3]), call.bytes(call[4], "a value")));
   return nullptr;
 }
 
 napi_value erase(const Call& call) {
-  check(wharf_erase(txn_of(call), table_of(call), call.bytes(call[3], "a key")));
+  check(wharf_erase(txn_of(call), table_of(call), call.key(call[3])));
   return nullptr;
 }
 
@@ -92,7 +90,7 @@ napi_value erase_range(const Call& call) {
 
 napi_value add(const Call& call) {
   const int64_t amount = call.signed_bigint(call[4], "an amount");
-  check(wharf_add(txn_of(call), table_of(call), call.bytes(call[3], "a key"), amount));
+  check(wharf_add(txn_of(call), table_of(call), call.key(call[3]), amount));
   return nullptr;
 }
 

@@ -1,5 +1,6 @@
 // wharf.Database
 #include "api/for_bindings.h"
+#include "python/bodies.h"
 #include "python/feed.h"
 #include "python/objects.h"
 #include "python/operations.h"

@@ -125,17 +125,22 @@ void deaf_without_gil(const std::function<void()>& call) noexcept {
   restore_thread(saved);
 }
 
-Ref call_back(PyObject* function, std::initializer_list<PyObject*> arguments) {
-  Ref result = own(PyObject_Vectorcall(function, arguments.begin(), arguments.size(), nullptr));
-  if (!is_lazy(result.get())) return result;
+void refuse_if_lazy(PyObject* result, PyObject* function) {
+  if (!is_lazy(result)) return;
   // Or Python would add a warning that it was never awaited.
-  if (PyCoro_CheckExact(result.get())) own(PyObject_CallMethod(result.get(), "close", nullptr));
+  if (PyCoro_CheckExact(result)) own(PyObject_CallMethod(result, "close", nullptr));
   PyErr_Format(
       PyExc_TypeError,
       "%R returned a '%s' object, whose work would come too late or never; pass a plain function that "
       "has done its work when it returns",
-      function, Py_TYPE(result.get())->tp_name);
+      function, Py_TYPE(result)->tp_name);
   throw Raised{};
+}
+
+Ref call_back(PyObject* function, std::initializer_list<PyObject*> arguments) {
+  Ref result = own(PyObject_Vectorcall(function, arguments.begin(), arguments.size(), nullptr));
+  refuse_if_lazy(result.get(), function);
+  return result;
 }
 
 }  // namespace wharf::python

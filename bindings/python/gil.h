@@ -97,8 +97,9 @@ inline bool is_exiting() {
 
 uint64_t fork_count();  // it rises in each child
 
-// Calls Python code from inside with_gil. TypeError if it only returns something that would do the work
-// later.
+// TypeError if `function` has only returned something that would do the work later.
+void refuse_if_lazy(PyObject* result, PyObject* function);
+// Calls Python code from inside with_gil, and checks its result in that way.
 Ref call_back(PyObject* function, std::initializer_list<PyObject*> arguments);
 
 // For wharf.aio. After `_heed_stop_request(list)`, that thread's waits end once the list has an item. None undoes it.

@@ -1,3 +1,4 @@
+#include "python/bodies.h"
 #include "python/feed.h"
 #include "python/operations.h"
 
@@ -31,6 +32,7 @@ PyMODINIT_FUNC PyInit__wharf() {  // NOLINT(bugprone-reserved-identifier): CPyth
     add_file_operations(module.get());
     add_notifier_type(module.get());
     add_stop_requests(module.get());
+    watch_for_unfinished_work();
     return module;
   });
 }

@@ -46,12 +46,14 @@ struct TransactionObject {
     return call(to);
   }
   void end() noexcept;
+  void refuse_dropped_work() const;
   [[noreturn]] static void fail_ended();
 
   Turn turn;
   Snapshot* reader = nullptr;
   Transaction* writer = nullptr;
   bool in_update = false;
+  Ref dropped_work;  // describes a coroutine that was to do part of it, and never will
   // At most one of these is set.
   std::optional<Snapshot> snapshot;
   std::optional<Transaction> transaction;
@@ -89,8 +91,7 @@ struct CursorObject {
 
 Ref wrap_snapshot(Snapshot snapshot);
 Ref wrap_transaction(Transaction transaction);
-// Calls `body` with a Transaction object that ends when the call does, and with `item` if there is one.
-Ref run_body(PyObject* body, Transaction& transaction, PyObject* item = nullptr);
+bool is_transaction(PyObject* object);
 Ref update_many(DatabaseObject& self, const Arguments& arguments);
 Ref open_cursor(PyObject& transaction, const Arguments& arguments);
 

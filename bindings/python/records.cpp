@@ -1,5 +1,7 @@
 // wharf.Records and wharf.Found
 #include "python/objects.h"
+#include "python/reports.h"
+#include "records/copies.h"
 
 namespace wharf::python {
 namespace {
@@ -10,6 +12,8 @@ PyTypeObject* database_type;
 PyTypeObject* snapshot_type;
 PyTypeObject* transaction_type;
 PyTypeObject* found_type;
+PyTypeObject* records_type;
+PyObject* copy_function;
 
 struct RecordsObject {
   Records& handle() { return records.value(); }
@@ -206,12 +210,45 @@ Ref drop(RecordsObject& self, const Arguments& arguments) {
   return none();
 }
 
-Ref reduce(PyObject& object) {
-  const RecordsObject& self = Object<RecordsObject>::of(&object);
-  return own(Py_BuildValue("O(OO)", Py_TYPE(&object), self.database.get(), self.name.get()));
+Ref wrap_records(PyObject* database, PyObject* name, const auto& open) {
+  Ref object = Object<RecordsObject>::create(records_type);
+  RecordsObject& self = Object<RecordsObject>::of(object.get());
+  self.database = share(database);
+  self.name = share(name);
+  const std::string text = text_of(name);
+  self.records =
+      waiting(Object<DatabaseObject>::of(database), [&](Database& handle) { return open(handle, text); });
+  return object;
 }
 
-PyObject* construct(PyTypeObject* type, PyObject* arguments, PyObject* keywords) {
+Ref reduce(RecordsObject& self) {
+  const ProgramsView view = view_of(self.handle());
+  return own(Py_BuildValue("O(OOOOOO)", copy_function, self.database.get(), self.name.get(),
+                           python::to_python(view.defined_columns).get(), to_bool(view.is_whole).get(),
+                           to_str(view.pending_definition).get(),
+                           python::to_python(view.columns_at_start).get()));
+}
+
+std::vector<std::string> names_of(PyObject* sequence) {
+  const Ref tuple = own(PySequence_Tuple(sequence));
+  std::vector<std::string> names(PyTuple_GET_SIZE(tuple.get()));
+  for (Py_ssize_t at = 0; at < std::ssize(names); ++at)
+    names[at] = text_of(PyTuple_GET_ITEM(tuple.get(), at));
+  return names;
+}
+
+Ref copy(PyObject& /*module*/, const Arguments& arguments) {
+  const auto [database, name, defined, is_whole, pending, at_start] =
+      arguments.match({"database", "name", "defined", "is_whole", "pending", "at_start"});
+  inside<DatabaseObject>(database, database_type);
+  const ProgramsView view{names_of(defined), is_true(is_whole), text_of(pending), names_of(at_start)};
+  return wrap_records(database, name, [&](Database& handle, const std::string& text) {
+    Snapshot snapshot = handle.snapshot();
+    return open_copy(snapshot, text, view);
+  });
+}
+
+PyObject* construct(PyTypeObject* /*type*/, PyObject* arguments, PyObject* keywords) {
   return guarded([&] {
     static const char* const names[] = {"database", "name", "definition", nullptr};
     PyObject* database = nullptr;
@@ -220,17 +257,11 @@ PyObject* construct(PyTypeObject* type, PyObject* arguments, PyObject* keywords)
     if (PyArg_ParseTupleAndKeywords(arguments, keywords, "O!U|z:Records", const_cast<char**>(names),
                                     database_type, &database, &name_object, &definition) == 0)
       throw Raised{};
-    const std::string name = text_of(name_object);
-    Ref object = Object<RecordsObject>::create(type);
-    RecordsObject& self = Object<RecordsObject>::of(object.get());
-    self.database = share(database);
-    self.name = share(name_object);
-    self.records = waiting(Object<DatabaseObject>::of(database), [&](Database& handle) {
+    return wrap_records(database, name_object, [&](Database& handle, const std::string& name) {
       if (definition != nullptr) return Records::define(handle, name, definition);
       Snapshot snapshot = handle.snapshot();
       return Records::open(snapshot, name);
     });
-    return object;
   });
 }
 
@@ -259,7 +290,10 @@ void add_records_types(PyObject* module) {
       method<drop>("drop", "Remove the table, with its records and indexes."),
       method<reduce>("__reduce__"),
       {}};
-  add_type(
+  static PyMethodDef functions[] = {method<copy>("_copy_records"), {}};
+  if (PyModule_AddFunctions(module, functions) != 0) throw Raised{};
+  copy_function = own(PyObject_GetAttrString(module, "_copy_records")).release();
+  records_type = add_type(
       module, "wharf.Records", sizeof(Object<RecordsObject>),
       {slot(Py_tp_doc, "Records(database, name, definition=None): a table with typed columns and indexes."),
        slot(Py_tp_new, construct), slot(Py_tp_dealloc, Object<RecordsObject>::destroy),

@@ -72,7 +72,8 @@ std::string text_of(PyObject* object) {
 std::filesystem::path path_of(PyObject* object) {
   PyObject* encoded = nullptr;
   if (PyUnicode_FSConverter(object, &encoded) == 0) throw Raised{};
-  return PyBytes_AS_STRING(Ref(encoded).get());
+  const Ref bytes(encoded);  // the macro below may evaluate its argument twice
+  return PyBytes_AS_STRING(bytes.get());
 }
 
 bool is_true(PyObject* object) {

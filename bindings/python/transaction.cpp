@@ -1,7 +1,7 @@
 // wharf.Snapshot and wharf.Transaction
 #include <deque>
 
-#include "python/objects.h"
+#include "python/bodies.h"
 #include "python/reports.h"
 
 namespace wharf::python {
@@ -125,6 +125,7 @@ auto commit_with(TransactionObject& self, const auto& commit) {
   if (self.in_update) return commit(writer);  // the engine refuses, and the body may go on
   Transaction taken = std::move(writer);
   self.end();
+  self.refuse_dropped_work();
   return without_gil([&] { return commit(taken); });
 }
 
@@ -144,8 +145,17 @@ Ref confirm(TransactionObject& self) {
   return to_bool(self.writing().confirm());
 }
 
-Ref exit_transaction(TransactionObject& self, const Arguments& arguments) {
+Ref exit_transaction(PyObject& object, const Arguments& arguments) {
+  TransactionObject& self = Holder::of(&object);
   const bool raised = arguments.match({"type", "value", "traceback"})[0] != Py_None;
+  constexpr Py_ssize_t blocks_own_references = 2;
+  try {
+    if (!raised && self.writer != nullptr && Py_REFCNT(&object) > blocks_own_references)
+      refuse_queued_work(&object);
+  } catch (const Raised&) {
+    close(self);
+    throw;
+  }
   std::ignore = self.turn.await();  // meanwhile another thread may end it
   if (!raised && self.writer != nullptr) commit(self);
   return close(self);
@@ -171,6 +181,16 @@ void TransactionObject::end() noexcept {
   transaction.reset();
 }
 
+void TransactionObject::refuse_dropped_work() const {
+  if (!dropped_work) return;
+  PyErr_Format(
+      PyExc_TypeError,
+      "%U has not finished, and was dropped, so nothing was committed; call plain functions that have "
+      "done their work when they return",
+      dropped_work.get());
+  throw Raised{};
+}
+
 void TransactionObject::fail_ended() {
   throw Error(Errc::invalid_argument,
               "this snapshot or transaction has ended; begin another. "
@@ -191,25 +211,8 @@ Ref wrap_transaction(Transaction transaction) {
   return object;
 }
 
-Ref run_body(PyObject* body, Transaction& transaction, PyObject* item) {
-  struct Loan {
-    ~Loan() {
-      ExitGuard::sleep_if_ended();
-      Holder::of(object.get()).end();
-    }
-    Ref object;
-  };
-  // Moved off the stack, since the body may hand it to another greenlet.
-  const Loan loan{wrap_transaction(std::move(transaction))};
-  Holder::of(loan.object.get()).in_update = true;
-  PyObject* const lent = loan.object.get();
-  const Ref marker = own(PyList_New(0));
-  Ref result = item != nullptr ? call_back(body, {lent, item}) : call_back(body, {lent});
-  // Seldom does anything still hold the transaction. It may be a coroutine or a task, with writes yet to make.
-  if (Py_REFCNT(lent) > 1 && Holder::of(lent).writer != nullptr)
-    own(PyObject_CallMethod(own(PyImport_ImportModule("wharf._loose_ends")).get(), "refuse", "OOO", lent,
-                            body, marker.get()));
-  return result;
+bool is_transaction(PyObject* object) {
+  return Py_TYPE(object) == transaction_type;
 }
 
 void add_transaction_types(PyObject* module) {

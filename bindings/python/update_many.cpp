@@ -1,7 +1,7 @@
 // Database.update_many
 #include <map>
 
-#include "python/objects.h"
+#include "python/bodies.h"
 
 namespace wharf::python {
 namespace {

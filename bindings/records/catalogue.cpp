@@ -168,12 +168,29 @@ void store_schema(Transaction& transaction, const StoredSchema& schema) {
 }
 
 Records::State::State(Snapshot& snapshot, std::string_view name, Knowledge knowledge, std::string pending)
+    : State(snapshot, name,
+            ProgramsView{std::move(knowledge.columns), knowledge.is_whole, std::move(pending)}) {}
+
+Records::State::State(Snapshot& snapshot, std::string_view name, ProgramsView view)
     : catalogue_(catalogue_for(snapshot, name)),
       name_(name),
       rows_table_name_(rows_table_name(name_)),
-      knowledge_(std::move(knowledge)),
-      pending_(std::move(pending)) {
+      knowledge_{std::move(view.defined_columns), view.is_whole},
+      pending_(std::move(view.pending_definition)),
+      names_at_start_(std::move(view.columns_at_start)) {
   layout(snapshot);
+}
+
+ProgramsView Records::State::view() const {
+  return {knowledge_.columns, knowledge_.is_whole, pending_, names_at_start_};
+}
+
+ProgramsView view_of(const Records& records) {
+  return records.state().view();
+}
+
+Records open_copy(Snapshot& snapshot, std::string_view name, ProgramsView view) {
+  return Records(std::make_shared<Records::State>(snapshot, name, std::move(view)));
 }
 
 Records::State::~State() {

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/record_tables.h"
+#include "records/copies.h"
 #include "records/schema.h"
 
 namespace wharf::records {
@@ -43,7 +44,8 @@ void store_schema(Transaction& transaction, const StoredSchema& schema);  // cre
 class [[gnu::visibility("hidden")]] Records::State {
  public:
   // A definition that is `pending` could not be stored, since this is a standby. It changes only columns.
-  State(Snapshot & snapshot, std::string_view name, Knowledge knowledge = {}, std::string pending = {});
+  State(Snapshot & snapshot, std::string_view name, Knowledge knowledge, std::string pending = {});
+  State(Snapshot & snapshot, std::string_view name, ProgramsView view = {});
   State(const State&) = delete;
   State& operator=(const State&) = delete;
   ~State();
@@ -55,6 +57,7 @@ class [[gnu::visibility("hidden")]] Records::State {
   Table catalogue() const {
     return catalogue_;
   }
+  ProgramsView view() const;
 
  private:
   // Each schema that was seen, decoded once. The list takes no lock, so a fork cannot leave one held.

@@ -147,6 +147,7 @@ class WHARF_API Records {
 
   class State;
   explicit Records(std::shared_ptr<State> state) : state_(std::move(state)) {}
+  [[nodiscard]] const State& state() const { return *state_; }
 
  private:
   std::shared_ptr<State> state_;

@@ -52,6 +52,25 @@ const keysIn = ({ db, table }) => db.read((snapshot) => texts(snapshot.keys(tabl
 /** @type {any} */
 const wrong = 42;
 
+testOnDatabase('a key or a bound with half of a surrogate pair is refused', async (fixture) => {
+  const { db, table } = fixture;
+  await db.put(table, 'a\ufffd\ud83d\ude00', '\ud83d');
+  for (const key of ['a\ud83d', 'a\udc80', 'a\ufffd\ud83d']) {
+    await assert.rejects(db.put(table, key, ''), /surrogate/);
+    await assert.rejects(db.erase(table, key), /surrogate/);
+    await assert.rejects(
+      db.update((txn) => txn.add(table, key, 1)),
+      /surrogate/,
+    );
+    await assert.rejects(
+      db.update((txn) => txn.eraseRange(table, { begin: key })),
+      /surrogate/,
+    );
+    assert.throws(() => db.get(table, key), /surrogate/);
+  }
+  assert.deepEqual(keysIn(fixture), ['a\ufffd\ud83d\ude00']);
+});
+
 testOnDatabase(
   'Buffers of every size stay whole, whatever is done to their neighbours',
   async ({ db, table }) => {

@@ -32,3 +32,19 @@ test('a clear keeps the range that it was called with', async (t) => {
   t.same(await level.keys().all(), ['3', '4']);
   await level.close();
 });
+
+test('a chained batch keeps the bytes that each write was given', async (t) => {
+  const level = new WharfLevel(join(folder, 'chained.db'), {
+    keyEncoding: 'buffer',
+    valueEncoding: 'buffer',
+  });
+  await level.open();
+  const batch = level.batch();
+  const bytes = Buffer.alloc(1);
+  for (const digit of '123') batch.put(bytes.fill(digit), bytes);
+  batch.del(bytes.fill('2'));
+  bytes.fill('4');
+  await batch.write();
+  t.same((await level.iterator().all()).map(String), ['1,1', '3,3']);
+  await level.close();
+});

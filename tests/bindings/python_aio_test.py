@@ -6,6 +6,8 @@ import subprocess
 import tempfile
 import threading
 import unittest
+import weakref
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -71,7 +73,7 @@ class Aio(unittest.IsolatedAsyncioTestCase):
         done = asyncio.Event()
         idle = asyncio.gather(*(done.wait() for _ in range(1000)))
         slow_looks = mock.patch("time.thread_time", side_effect=itertools.count(step=3600))
-        with slow_looks, mock.patch("asyncio.all_tasks", wraps=asyncio.all_tasks) as looks:
+        with slow_looks, mock.patch("wharf.aio._tasks_of", wraps=wharf.aio._tasks_of) as looks:
             for _ in range(20):
                 await self.put(b"k")
         done.set()
@@ -100,7 +102,24 @@ class Aio(unittest.IsolatedAsyncioTestCase):
         await asyncio.gather(*tasks)
         self.assertTrue(passed)
 
-    async def cancel_an_update_after_its_body(self) -> None:
+    async def test_an_update_commits_though_tasks_are_made_during_each_look_at_them(self) -> None:
+        made: list[asyncio.Task[None]] = []
+        walk = weakref.WeakSet.__iter__
+
+        async def make_task() -> None:
+            made.append(asyncio.create_task(asyncio.sleep(0)))
+
+        def disturbed_walk(members: Any) -> Iterator[Any]:
+            for member in walk(members):
+                yield member
+                asyncio.run_coroutine_threadsafe(make_task(), loop).result()
+
+        loop = asyncio.get_running_loop()
+        with mock.patch.object(weakref.WeakSet, "__iter__", disturbed_walk):
+            await self.put(b"k")
+        self.assertEqual(self.rows(), {b"k": b"v"})
+
+    async def cancel_an_update_after_its_body(self) -> asyncio.Task[None]:
         has_run = threading.Event()
         blocking = self.db.blocking
 
@@ -113,11 +132,20 @@ class Aio(unittest.IsolatedAsyncioTestCase):
             task = await self.start(self.put(b"cancelled"))
             await asyncio.to_thread(has_run.wait, 120)
         task.cancel()
-        await asyncio.wait([task])
+        return task
+
+    async def test_a_read_is_final_before_the_task_has_heard_of_its_cancellation(self) -> None:
+        holder = self.db.blocking.begin_exclusive()
+        task = await self.cancel_an_update_after_its_body()
+        seen = self.rows()
+        holder.rollback()
+        await self.db.update(lambda txn: None)
+        self.assertTrue(task.cancelled())
+        self.assertEqual(self.rows(), seen)
 
     async def test_a_read_after_a_cancelled_update_is_final(self) -> None:
         holder = self.db.blocking.begin_exclusive()
-        await self.cancel_an_update_after_its_body()
+        await asyncio.wait([await self.cancel_an_update_after_its_body()])
         seen = self.rows()
         holder.rollback()
         await self.db.update(lambda txn: None)

@@ -44,6 +44,20 @@ class Calls(DatabaseTest):
             self.assertTrue(copy.erase(txn, ship["id"]))
             self.assertIsNone(copy.update(txn, ship["id"], name="c"))
 
+    def test_a_copy_knows_what_its_original_knows_and_defines_nothing(self) -> None:
+        older = wharf.Records(self.db, "boats", "id integer primary key, name text, index(name)")
+        undefined = wharf.Records(self.db, "boats")
+        newer = wharf.Records(self.db, "boats", "owed integer default 0, rename column name to title")
+        with self.db.begin() as txn:
+            newer.insert(txn, id=1, title="a", owed=100)
+            newer.drop_index(txn, "index(title)")
+        tables = self.db.snapshot().table_names()
+        for records, name in (older, "b"), (undefined, "c"):
+            copy = pickle.loads(pickle.dumps(records))
+            self.db.update(lambda txn: copy.put(txn, id=1, name=name))
+            self.assertEqual(newer.get(self.db.snapshot(), 1), {"id": 1, "title": name, "owed": 100})
+        self.assertEqual(self.db.snapshot().table_names(), tables)
+
     def test_misuse_is_refused(self):
         ships, txn = self.ships, self.db.begin()
         ships.insert(txn, name="a")

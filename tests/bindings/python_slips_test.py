@@ -2,13 +2,18 @@
 
 import asyncio
 import contextlib
+import contextvars
 import functools
 import gc
 import io
+import itertools
 import os
 import subprocess
 import sys
+import threading
 import unittest
+import warnings
+from collections.abc import Callable, Coroutine
 
 import wharf
 from python_fixture import DatabaseTest
@@ -132,6 +137,110 @@ class Bodies(DatabaseTest):
         waiting = handle(store)
         self.addCleanup(waiting.close)
         db.update(eval("lambda txn: global_store.write(txn)", {"global_store": store}))
+
+    def test_a_coroutine_that_a_body_leaves_is_refused_whatever_it_holds(self) -> None:
+        table = self.table
+        current: contextvars.ContextVar[wharf.Transaction] = contextvars.ContextVar("txn")
+        tasks: list[asyncio.Task[None]] = []
+
+        async def credit() -> None:
+            await asyncio.sleep(0)
+            current.get().put(table, b"credit", b"")
+
+        def start_task() -> None:
+            tasks.append(asyncio.create_task(credit()))
+
+        def start_task_and_collect() -> None:
+            start_task()
+            gc.collect()
+
+        def begin_and_drop() -> None:
+            credit().send(None)
+
+        def drop_in_a_cycle() -> None:
+            cycle: list[object] = [credit()]
+            cycle.append(cycle)
+
+        def body(loose_end: Callable[[], object], txn: wharf.Transaction) -> None:
+            token = current.set(txn)
+            txn.put(table, b"debit", b"")
+            loose_end()
+            current.reset(token)
+
+        async def try_each() -> None:
+            for end in start_task, start_task_and_collect, credit, drop_in_a_cycle, begin_and_drop:
+                with self.subTest(end), self.assertRaisesRegex(TypeError, "credit.* has not finished"):
+                    self.db.update(functools.partial(body, end))
+            # Their loose ends are no later body's.
+            self.db.update(lambda txn: (txn.put(table, b"sound", b""), gc.collect()))
+            await asyncio.gather(*tasks, return_exceptions=True)
+
+        with warnings.catch_warnings():
+            warnings.simplefilter("ignore", RuntimeWarning)
+            asyncio.run(try_each())
+        self.assertEqual(self.rows(), {b"sound": b""})
+        self.assertEqual(sys.get_coroutine_origin_tracking_depth(), 0)
+
+    def test_the_coroutines_of_another_thread_are_not_the_bodys(self) -> None:
+        kept: list[Coroutine[None, None, None]] = []
+
+        def make_and_drop() -> None:
+            kept.append(asyncio.sleep(0))
+            asyncio.sleep(0).send(None)
+
+        def body(txn: wharf.Transaction) -> None:
+            txn.put(self.table, b"k", b"v")
+            thread = threading.Thread(target=make_and_drop)
+            thread.start()
+            thread.join()
+
+        self.db.update(body)
+        kept[0].close()
+        self.assertEqual(self.rows(), {b"k": b"v"})
+
+    def test_work_that_is_queued_or_dropped_with_a_transaction_is_refused(self) -> None:
+        def credit(txn: wharf.Transaction) -> None:
+            with contextlib.suppress(wharf.InvalidArgumentError):
+                txn.put(self.table, b"credit", b"")
+
+        async def credit_later(txn: wharf.Transaction) -> None:
+            credit(txn)
+
+        def in_a_block(body: Callable[[wharf.Transaction], object]) -> None:
+            with self.db.begin() as txn:
+                body(txn)
+
+        async def try_each() -> None:
+            loop = asyncio.get_running_loop()
+            loose_ends: list[Callable[[wharf.Transaction], object]] = [
+                credit_later,
+                lambda txn: loop.create_task(credit_later(txn)),
+                lambda txn: loop.call_soon(credit, txn),
+                lambda txn: loop.call_soon(lambda: credit(txn)),
+                lambda txn: loop.call_soon(functools.partial(credit, txn)),
+            ]
+            for run, end in itertools.product([self.db.update, in_a_block], loose_ends):
+
+                def body(txn: wharf.Transaction) -> None:
+                    txn.put(self.table, b"debit", b"")
+                    end(txn)
+
+                with self.subTest(run=run, end=end), self.assertRaisesRegex(TypeError, "has not finished"):
+                    run(body)
+            with self.db.begin() as txn:
+                await loop.create_task(credit_later(txn))
+
+        with warnings.catch_warnings():
+            warnings.simplefilter("ignore", RuntimeWarning)
+            asyncio.run(try_each())
+        self.assertEqual(self.rows(), {b"credit": b""})
+
+    def test_a_body_that_keeps_its_transaction_imports_nothing(self) -> None:
+        program = (
+            "import sys, wharf; db, kept = wharf.open(sys.argv[1]), []; "
+            "sys.meta_path.clear(); db.update(kept.append)"
+        )
+        subprocess.run([sys.executable, "-c", program, self.path], check=True)
 
     def test_other_results_are_returned(self):
         for result in [1], iter([1]), range(1), int, self.db:

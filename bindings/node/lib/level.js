@@ -2,7 +2,7 @@
 'use strict';
 
 const { existsSync } = require('node:fs');
-const { AbstractIterator, AbstractLevel, AbstractSnapshot } = require('abstract-level');
+const { AbstractChainedBatch, AbstractIterator, AbstractLevel, AbstractSnapshot } = require('abstract-level');
 const { open } = require('./index');
 const { copyOf, intersect, keyAfter } = require('./ranges');
 
@@ -78,6 +78,27 @@ class LevelIterator extends AbstractIterator {
     if (done) return undefined;
     const [key, value] = this.#options.values ? row : [row, undefined];
     return [this.#options.keys ? key : undefined, value];
+  }
+}
+
+// The caller may use the same bytes for its next write.
+class LevelBatch extends AbstractChainedBatch {
+  #operations = [];
+
+  constructor(level) {
+    super(level, { add: true });
+  }
+
+  _add({ type, key, value }) {
+    this.#operations.push({ type, key: copyOf(key), value: copyOf(value) });
+  }
+
+  _clear() {
+    this.#operations = [];
+  }
+
+  _write() {
+    return this.db._batch(this.#operations);
   }
 }
 
@@ -169,6 +190,10 @@ class WharfLevel extends AbstractLevel {
         value,
       })),
     );
+  }
+
+  _chainedBatch() {
+    return new LevelBatch(this);
   }
 
   _clear(options) {

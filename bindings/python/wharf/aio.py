@@ -10,10 +10,11 @@ import contextlib
 import contextvars
 import dataclasses
 import os
+import sys
 import threading
 import time
 import weakref
-from collections.abc import AsyncGenerator, Callable, Coroutine
+from collections.abc import AsyncGenerator, Callable, Collection, Coroutine
 from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
 from typing import Any, Literal, TypeVar
@@ -67,6 +68,28 @@ class _Commit:
     is_past_body: bool = False
     first_read_at: float | None = None  # of those since it was cancelled
     stop_request: list[None] = dataclasses.field(default_factory=list)
+
+
+class _Outcome(asyncio.Future[Any]):
+    """What a task awaits for its commit. Cancelling the task cancels this at once, though the task itself
+    hears only in a later turn of the loop."""
+
+    on_cancel: Callable[[], None] | None = None
+
+    def cancel(self, msg: Any = None) -> bool:
+        was_pending = super().cancel(msg)
+        if was_pending and self.on_cancel is not None:
+            self.on_cancel()
+        return was_pending
+
+
+def _tasks_of(loop: asyncio.AbstractEventLoop) -> Collection[asyncio.Task[Any]]:
+    """For another thread. Before Python 3.14, all_tasks starts again whenever the loop makes a task."""
+    if sys.version_info >= (3, 14):
+        return asyncio.all_tasks(loop)
+    every = getattr(asyncio.tasks, "_scheduled_tasks" if sys.version_info >= (3, 12) else "_all_tasks")
+    tasks = (reference() for reference in list(every.data))
+    return [task for task in tasks if task is not None and not task.done() and task.get_loop() is loop]
 
 
 class Database:
@@ -216,31 +239,49 @@ class Database:
         commit = _Commit(is_past_body=not has_body)
         under_way = self._loop.create_future()
         self._commits[under_way] = asyncio.current_task()
-        ordered: asyncio.Future[tuple[_T, int]] | None = None
+        outcome = _Outcome(loop=self._loop)
+        wait: int | None = None
 
-        # Cancelling a task cancels the future that it awaits at once. The task itself hears in a later turn.
         def is_cancelled() -> bool:
             self._let_cancellations_arrive(commit)
             commit.is_past_body = True
-            return under_way.done() or (ordered is not None and ordered.cancelled())
+            return under_way.done() or outcome.cancelled()
+
+        def note_doubt() -> None:
+            if not job.cancel() and commit.is_past_body:
+                self._in_doubt[job] = commit
+            job.add_done_callback(self._ask_about_ticket)
+
+        def await_flush(job: Future[tuple[_T, int]]) -> None:
+            nonlocal wait
+            if outcome.done() or under_way.done():
+                return
+            if (failure := job.exception()) is not None:
+                outcome.set_exception(failure)
+                return
+            try:
+                wait = self._notifier.expect_durable(job.result()[1])
+                self._waits[wait] = outcome
+            except Exception as error:  # any other error would say that nothing was committed
+                unknown = wharf.OutcomeUnknownError(f"the commit was ordered, but {error}")
+                unknown.__cause__ = error
+                outcome.set_exception(unknown)
+
+        def tell_loop(job: Future[tuple[_T, int]]) -> None:
+            with contextlib.suppress(RuntimeError):  # the loop is closed
+                self._loop.call_soon_threadsafe(await_flush, job)
 
         try:
             run = contextvars.copy_context().run
             job = self._writer.submit(lambda: self._order_in_time(commit, lambda: run(order, is_cancelled)))
-            ordered = asyncio.wrap_future(job)
-            result, ticket = await ordered
-            try:
-                wait = self._notifier.expect_durable(ticket)
-            except Exception as error:  # any other error would say that nothing was committed
-                raise wharf.OutcomeUnknownError(f"the commit was ordered, but {error}") from error
-            await self._await(wait)
-            return result
-        except asyncio.CancelledError:
-            if not job.cancel() and commit.is_past_body:
-                self._in_doubt[job] = commit
-            job.add_done_callback(self._ask_about_ticket)
-            raise
+            outcome.on_cancel = note_doubt
+            job.add_done_callback(tell_loop)
+            await outcome
+            return job.result()[0]
         finally:
+            outcome.on_cancel = None
+            if wait is not None and self._waits.pop(wait, None) is not None:
+                self._notifier.cancel(wait)
             del self._commits[under_way]
             under_way.set_result(None)
 
@@ -290,7 +331,7 @@ class Database:
             return True
         self._turns_seconds *= _FADING
         began_at = time.thread_time()
-        tasks = asyncio.all_tasks(self._loop)
+        tasks = _tasks_of(self._loop)
 
         def cancelled() -> dict[asyncio.Task[Any], int]:
             return {task: count for task in tasks if (count := task.cancelling())}
