@@ -10,7 +10,7 @@ namespace {
 // The database of which a stretch's newest base was taken. What is not known is 0.
 struct Source {
   DatabaseName name;
-  ops::Restoration restoration;
+  Restoration restoration;
 };
 
 // What the archive has of one history without a gap.
@@ -31,7 +31,7 @@ Source source_of(Store& store, const Path& path, std::span<const DatabaseName> d
       [&] { id = read_manifest(store, path.bases.back()->name).database_id; }, Errc::corrupt);
   const auto name = std::ranges::find(databases, id, &DatabaseName::id);
   if (name == databases.end()) return {};
-  return {*name, read_restoration(store, *name).value_or(ops::Restoration())};
+  return {*name, read_restoration(store, *name).value_or(Restoration())};
 }
 
 Stretch stretch_to(Catalog& catalog, const End& end) {
@@ -59,13 +59,16 @@ bool descends_from(Catalog& catalog, Stretch& stretch, Point commit, Evidence ne
 }
 
 // Whether a restored database had made a commit of its own. Each epoch's first commit stamps the root page.
-bool was_written(Catalog& catalog, Base& base) {
+// An earlier release did not say where those begin, but its restores always skipped.
+bool was_written(Catalog& catalog, Base& base, LogPosition inherited) {
   bool is_stamped = false;
   const auto read = [&] {
     const Manifest manifest = read_manifest(catalog.store(), base.name);
     const PartOutline first = check_part(catalog.store(), {base.name.id, 0}, manifest, Depth::outline);
     is_stamped = first.id == tree::root_page &&
-                 generation_of(manifest.position) < generation_of(first.stamp) + ops::restore_skip;
+                 (inherited != no_position
+                      ? first.stamp > inherited
+                      : generation_of(manifest.position) < generation_of(first.stamp) + ops::restore_skip);
   };
   if (const std::optional<Error> error = caught(read, Errc::corrupt))
     catalog.note_damage(base.is_damaged, *error);
@@ -93,7 +96,7 @@ bool was_restored_to_succeed(Catalog& catalog, Stretch& later, const Stretch& ea
   if (has_written_in_its_place || std::ranges::any_of(all, is_its_older_base)) return true;
   if (needed == Evidence::proof)
     return false;  // one base under another name may as well be of a copy for tests
-  if (!was_written(catalog, *later.path.bases.back())) return false;
+  if (!was_written(catalog, *later.path.bases.back(), restoration.inherited)) return false;
   if (const Path::Step* other = earlier.path.step_with(number))
     return other->object->name.tag != later.end.tag;
   if (number > earlier.end.commit.number) return std::ranges::any_of(all, follows);

@@ -33,7 +33,9 @@ uint64_t keep_reach(Catalog& catalog, const Head& head, uint64_t odometer) {
 
 void put_name(Store& store, const DatabaseName& name, const Handle& handle) {
   const std::optional<ops::Restoration> restoration = ops::read_restoration(handle.files().main(), name.id);
-  put_object(store, spelled(name), restoration ? bytes_of(*restoration) : ByteSpan());
+  const std::optional<ops::Origin> origin = ops::read_origin(handle.files().main(), name.id);
+  put_object(store, spelled(name),
+             restoration && origin ? pack(Restoration{*restoration, LogPosition{origin->position}}) : "");
 }
 
 // Of two databases that come to an empty place at once, at least one sees the other at its second look.

@@ -275,11 +275,14 @@ std::optional<Head> read_head(Store& store, const std::string& name) {
   return head;
 }
 
-std::optional<ops::Restoration> read_restoration(Store& store, const DatabaseName& name) {
-  std::optional<ops::Restoration> restoration;
-  unrecorded(
-      "that history then supersedes no other, and verify reports it",
-      [&] { restoration = get_whole<ops::Restoration>(store, spelled(name)); }, Errc::corrupt);
+std::optional<Restoration> read_restoration(Store& store, const DatabaseName& name) {
+  std::optional<Restoration> restoration;
+  const auto read = [&] {
+    std::string body = get_object(store, spelled(name));
+    if (body.size() == sizeof(ops::Restoration)) body.resize(sizeof(Restoration));
+    restoration = whole<Restoration>(store, spelled(name), body);
+  };
+  unrecorded("that history then supersedes no other, and verify reports it", read, Errc::corrupt);
   return restoration;
 }
 
@@ -290,7 +293,7 @@ Manifest read_manifest(Store& store, const BaseName& name) {
   if (caught(check, Errc::invalid_argument) || manifest.page_count <= first_user_page ||
       manifest.part_pages <= tree::space_page ||
       uint64_t{manifest.part_pages} * manifest.page_bytes > body_bytes_max ||
-      manifest.parts() != name.parts || number_of(manifest.position) >> 61 != 0)
+      manifest.parts() != name.parts || number_of(manifest.position) >> 63 != 0)
     fail_damaged(store, spelled(name), "its figures are impossible");
   return manifest;
 }

@@ -54,8 +54,13 @@ struct Head {
 // Nullopt if it is missing or damaged, since it is only a hint.
 std::optional<Head> read_head(Store& store, const std::string& name = head_name);
 
-// It is the body of a restored database's name. Nullopt if that has none, or is damaged.
-std::optional<ops::Restoration> read_restoration(Store& store, const DatabaseName& name);
+// The body of a restored database's name.
+struct Restoration : ops::Restoration {
+  LogPosition inherited{};  // only its own commits have higher stamps. Releases before 0.9 end before this
+};
+
+// Nullopt if the name has no body, or is damaged.
+std::optional<Restoration> read_restoration(Store& store, const DatabaseName& name);
 
 struct Manifest {
   uint64_t database_id = 0;

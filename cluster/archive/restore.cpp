@@ -69,8 +69,8 @@ class Attempt {
     FirstPages pages(target_.pages(), manifest_.page_bytes, target_.path());
     const tree::Nonce nonce = tree::nonce_of(pages, point.number).value_or(0);
     check_nonce(goal, point, nonce);
-    // No backup of the source lies so far on, so no increment is taken to fit these pages, which are not as a backup's.
-    const Position origin = number_of(manifest_.position) + number_of(start_of(ops::restore_skip));
+    // It names no backup, so no increment is taken to fit these pages, which are not as a backup's.
+    const Position origin = number_of(end_of(pages));
     target_.finish(
         page_count, features_, {.database_id = manifest_.database_id, .position = origin},
         {.history_end = {LogPosition{origin}, path_.last.number}, .first_epoch = manifest_.first_epoch});
@@ -83,6 +83,13 @@ class Attempt {
   void advance(uint64_t bytes) {
     target_.meter().skip(bytes);
     hold_.renew_if_due();
+  }
+
+  // Above every stamp, and above the positions that the pages have of their history, which the log may have taken far past the base.
+  LogPosition end_of(PageReader& pages) const {
+    const LogPosition reached =
+        std::max({manifest_.position, tree::read_root_record(pages).epoch_begin, last_end_});
+    return start_of(generation_of(reached) + 1);
   }
 
   // The archive may lack a commit's nonce, so only the pages can always tell one from its namesake in an undone time.
@@ -111,8 +118,9 @@ class Attempt {
       if (index.header.page_bytes != manifest_.page_bytes) fail_to_fit("its pages have another size");
       features_ |= index.header.root_features;
       for (size_t commit = 0; commit < index.commits.size(); ++commit) {
-        if (Range{after, step->numbers.high}.has(index.commits[commit].number))
-          changes_.add(reader.changes_of(commit));
+        if (!Range{after, step->numbers.high}.has(index.commits[commit].number)) continue;
+        changes_.add(reader.changes_of(commit));
+        last_end_ = std::max(last_end_, LogPosition{index.commits[commit].position});
       }
       advance(step->object->bytes);
     });
@@ -208,6 +216,7 @@ class Attempt {
   ops::RestoreTarget target_;
   SortedChanges changes_;
   uint64_t features_ = manifest_.root_features;
+  LogPosition last_end_{};  // of the log's commits
 };
 
 // A moment that has only just passed is on its way, if an archiver is at work.

@@ -91,8 +91,9 @@ std::optional<BackupBase> find_backup_base(const History& history, PageReader& p
     const auto fits = [&](std::optional<tree::Nonce> nonce) {
       return !nonce || part_of_nonce(*nonce, found->nonce_part_bits) == found->nonce_part;
     };
-    if (found && (found->nonce_part == 0 || !has_own_positions ||
-                  std::ranges::any_of(tree::nonces_at(pages, found->taken_at, epoch.last), fits)))
+    if (found &&
+        (found->nonce_part == 0 || !has_own_positions ||
+         std::ranges::any_of(tree::nonces_at(pages, found->taken_at, epoch.first, epoch.last), fits)))
       base = {found->taken_at, has_own_positions ? found->changes_from : no_position, has_own_positions};
     return false;
   });

@@ -40,8 +40,12 @@ Epoch History::own_epoch() const {
 // In a later snapshot it is among the ended epochs, and this gives one with no commits.
 Epoch History::inherited_epoch() const {
   const LogPoint end = newest_pages().history_end().value_or(region_->history.inherited.point());
-  return tree::newest_epoch(newest_pages(), end)
-      .value_or(Epoch{region_->history.first_epoch.load(), 0, end.commit, end.position, end.position});
+  Epoch epoch =
+      tree::newest_epoch(newest_pages(), end)
+          .value_or(Epoch{region_->history.first_epoch.load(), 0, end.commit, end.position, end.position});
+  // It then began in other files, as after a restore from an archive by a release before 0.9.
+  if (epoch.begin > epoch.end) epoch.begin = no_position;
+  return epoch;
 }
 
 Epoch History::newest_on_node(CommitNumber last) const {

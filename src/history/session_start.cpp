@@ -5,19 +5,14 @@
 #include "platform/process.h"
 
 namespace wharf {
-namespace {
-
-constexpr Generation last_to_skip = Generation{1} << 39;  // positions stay below tokens
-
-}  // namespace
 
 // After a crash, a ticket may name the generation after the last that reached the disk. And a recovered log shares the
 // table of segments with the generations that follow it, so those skip whole laps of that table.
 Generation first_generation_after(const FileHeader& file, const LogSurvey& survey) {
   const Generation next = survey.highest_generation + (file.needs_log() ? 2 : 1);
-  if (next > last_to_skip || sometimes("open.skips_no_generations")) return next;
-  if (!file.needs_log()) return next + platform::random_u64() % skip_after_close_max;
-  return next + platform::random_u64() % (skip_max / generations_max) * generations_max;
+  if (sometimes("open.skips_no_generations")) return next;
+  if (!file.needs_log()) return after_skip(next, platform::random_u64() % skip_after_close_max);
+  return after_skip(next, platform::random_u64() % (skip_max / generations_max) * generations_max);
 }
 
 void start_history(const Region& region, const FileHeader& file, const Replay& replay) {

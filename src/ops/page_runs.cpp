@@ -80,10 +80,12 @@ std::vector<uint64_t> hidden_trees_with_rows(PageReader& pages) {
 }
 
 std::optional<LogPosition> start_of_bulk_loads(PageReader& pages) {
+  std::optional<LogPosition> start;
   for (const tree::HiddenTree& hidden : tree::list_hidden(pages, tree::Loans::left_out)) {
-    if (hidden.root == 0 && hidden.owner != tree::HiddenTree::garbage) return LogPosition{hidden.id};
+    if (hidden.root == 0 && hidden.owner != tree::HiddenTree::garbage)
+      start = std::min(start.value_or(last_position), tree::noted_start(hidden));
   }
-  return std::nullopt;
+  return start;
 }
 
 }  // namespace wharf::ops

@@ -14,6 +14,13 @@ using Generation = uint64_t;
 inline constexpr int offset_bits = 22;
 // A session skips at most one more generation than this. See history/session_start.h.
 inline constexpr Generation skip_max = 1 << 21;
+// Half of the positions below the tokens may go to skips. The other half is only for the log itself.
+inline constexpr Generation last_to_skip = Generation{1} << 39;
+
+// Whatever skips generations does so by this.
+constexpr Generation after_skip(Generation from, Generation skip) {
+  return from > last_to_skip ? from : from + skip;
+}
 
 constexpr Generation generation_of(LogPosition position) {
   return number_of(position) >> offset_bits;

@@ -96,13 +96,21 @@ std::vector<HiddenTree> list_hidden(PageReader& pages, Loans loans) {
   return trees;
 }
 
-HiddenTree add_hidden(PageEditor& pages, PageId root, uint64_t owner, uint64_t id_min) {
+// The start is kept as the id, and is even. But ids only rise, and those that came with a copy or a restore may be above any
+// position that these files have reached. An odd id then says that it is no position.
+HiddenTree add_hidden(PageEditor& pages, PageId root, uint64_t owner, LogPosition start) {
   if (owner != HiddenTree::garbage) reached("tree.hides_pages");
   const uint64_t last = find_row(pages, &RootRecord::hidden_root, "", decode_id).value_or(0);
-  HiddenTree hidden{std::max(last + 1, id_min), root, owner};
+  HiddenTree hidden{last + 1, root, owner};
+  if (const uint64_t even = number_of(start) / 2 * 2; start != no_position)
+    hidden.id = even > last ? even : hidden.id | 1;
   writer_of(pages, &RootRecord::hidden_root).put("", pack(hidden.id));
   update_hidden(pages, hidden);
   return hidden;
+}
+
+LogPosition noted_start(const HiddenTree& hidden) {
+  return hidden.id % 2 == 0 ? LogPosition{hidden.id} : no_position;
 }
 
 void update_hidden(PageEditor& pages, const HiddenTree& hidden) {

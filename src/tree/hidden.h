@@ -12,8 +12,7 @@ namespace wharf::tree {
 struct HiddenTree {
   static constexpr uint64_t garbage = 0;
 
-  // From 1, and never used again. It is below the position of each later commit, since ids grow more slowly.
-  uint64_t id = 0;
+  uint64_t id = 0;  // from 1, and never used again
   PageId root = 0;  // 0 if there is none
   uint64_t owner = garbage;
   std::vector<Run> reserved;  // owned as a whole, and not reachable from `root`
@@ -28,7 +27,10 @@ enum class Loans { left_out, among_reserved };
 std::optional<HiddenTree> find_hidden(PageReader& pages, uint64_t id);  // with its loans left out
 std::vector<HiddenTree> list_hidden(PageReader& pages, Loans loans = Loans::among_reserved);  // by id
 
-HiddenTree add_hidden(PageEditor& pages, PageId root, uint64_t owner, uint64_t id_min = 1);
+// Pages that are filled aside give their `start`, a position of these files before which none of them is written.
+HiddenTree add_hidden(PageEditor& pages, PageId root, uint64_t owner, LogPosition start = no_position);
+// That position, or no_position if the entry could not keep it.
+LogPosition noted_start(const HiddenTree& hidden);
 void update_hidden(PageEditor& pages, const HiddenTree& hidden);
 // Removes the entry alone. The caller now owns its pages.
 void remove_hidden(PageEditor& pages, uint64_t id);

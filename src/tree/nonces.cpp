@@ -68,17 +68,20 @@ class Rows {
   Path path_;
 };
 
-// Visits the nonces from that commit's backwards, until `is_last` accepts one. It skips pages that begin at `before` or later.
+// Visits the nonces from that commit's backwards, until `is_last` accepts one. It begins at the first that `is_later` refuses.
 // Returns whether it ran out at the very first that the database had.
-bool walk_back(PageReader& pages, PageId root, CommitNumber commit, LogPosition before, const auto& is_last) {
-  bool is_at_first = false;
+bool walk_back(PageReader& pages, PageId root, CommitNumber commit, const auto& is_later,
+               const auto& is_last) {
+  bool is_at_first = false, has_begun = false;
   for (Rows rows(pages, root, commit); const std::optional<Row> row = rows.next();) {
     is_at_first = row->summary.serial == 0;
-    if (row->summary.begin >= before) continue;
+    if (!has_begun && is_later(row->first, row->summary.begin)) continue;
     const PageRef page = pages.read(row->page);
     for (uint32_t index = count_list_items(page.body(), pages.body_bytes()); index-- > 0;) {
       const auto item = load<Item>(page.body() + index * sizeof(Item));
-      if (row->first + item.commit <= commit && is_last(item)) return false;
+      const CommitNumber number = row->first + item.commit;
+      has_begun = has_begun || (number <= commit && !is_later(number, item.begin));
+      if (has_begun && is_last(item)) return false;
     }
   }
   return is_at_first;
@@ -131,7 +134,8 @@ std::optional<Nonce> nonce_of(PageReader& pages, CommitNumber commit) {
     if (root.nonces_from == 0 || commit < root.nonces_from) {
       nonce = 0;
     } else if (root.nonces_root != 0) {
-      walk_back(pages, root.nonces_root, commit, last_position, [&](const Item& item) {
+      const auto never = [](CommitNumber /*number*/, LogPosition /*begin*/) { return false; };
+      walk_back(pages, root.nonces_root, commit, never, [&](const Item& item) {
         nonce = item.nonce;
         return true;
       });
@@ -141,14 +145,17 @@ std::optional<Nonce> nonce_of(PageReader& pages, CommitNumber commit) {
   return nonce;
 }
 
-NoncePair nonces_at(PageReader& pages, LogPosition position, CommitNumber last) {
+NoncePair nonces_at(PageReader& pages, LogPosition position, CommitNumber first, CommitNumber last) {
   const RootRecord root = read_root_record(pages);
   if (root.nonces_from == 0 || last < root.nonces_from) return {0, 0};
   if (root.nonces_root == 0) return {};
   NoncePair pair;
   size_t found = 0;
-  const bool is_at_first = walk_back(pages, root.nonces_root, last, position, [&](const Item& item) {
-    if (found != 0 || item.begin < position) pair.at(found++) = item.nonce;
+  const auto is_later = [&](CommitNumber number, LogPosition begin) {
+    return number >= first && begin >= position;
+  };
+  const bool is_at_first = walk_back(pages, root.nonces_root, last, is_later, [&](const Item& item) {
+    pair.at(found++) = item.nonce;
     return found == pair.size();
   });
   if (is_at_first && found == 1) pair[1] = 0;

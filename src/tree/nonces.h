@@ -20,10 +20,10 @@ constexpr bool is_same_epoch(uint64_t one, uint64_t other) {
 // Nullopt if it has been forgotten, or cannot be read. The pages must have that commit.
 std::optional<Nonce> nonce_of(PageReader& pages, CommitNumber commit);
 
-// The nonces that the pages may have had at a position of their own log, which was reached no later than that commit.
-// There are two because a record may end up later than its draft began.
+// The nonces that the pages may have had at a position of their own log, which was reached in the epoch of those commits.
+// There are two because a record may end up later than its draft began. Earlier epochs may have other files' positions.
 using NoncePair = std::array<std::optional<Nonce>, 2>;
-NoncePair nonces_at(PageReader& pages, LogPosition position, CommitNumber last);
+NoncePair nonces_at(PageReader& pages, LogPosition position, CommitNumber first, CommitNumber last);
 
 // Where the newest page of nonces was last found. That holds until the root page or the tree's last leaf changes.
 struct NoncesEnd {

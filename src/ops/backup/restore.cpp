@@ -34,7 +34,7 @@ struct Target {
   }
 };
 
-// A restored database's own commits lie far past its backup. If it needs its log, the header shows only those of
+// A restored database's own commits lie past its backup. If it needs its log, the header shows only those of
 // earlier sessions, but each session's first commit stamps the root page.
 bool is_unwritten(const File& file, const FileHeader& header, LogPosition backup) {
   if (header.winner().history_end.position > backup) return false;

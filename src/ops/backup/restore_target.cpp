@@ -42,7 +42,7 @@ LogPosition position_above(const File& file) {
   LogPosition above = no_position;
   const auto take = [&](LogPosition floor, LogPosition log_reached, bool needs_log) {
     const Generation skip = needs_log ? skip_max : skip_after_close_max;
-    above = start_of(generation_of(std::max(floor, log_reached)) + 2 * skip);
+    above = start_of(after_skip(generation_of(std::max(floor, log_reached)), 2 * skip) + 1);
   };
   const auto read = [&] {
     if (old_format_of(file) != 0) {
@@ -57,11 +57,11 @@ LogPosition position_above(const File& file) {
   return above;
 }
 
-// Far above the backup's position, and so above any that its source is likely to use. And above those of the file that is
-// replaced, which watchers may have kept.
+// Above the backup's position, and if it may still skip, above any that its source is likely to use. And above those of the
+// file that is replaced, which watchers may have kept.
 LogPosition first_horizon(Position backup, const std::optional<File>& replaced) {
   const Generation skip = restore_skip + platform::random_u64() % restore_skip;
-  return std::max(LogPosition{backup + number_of(start_of(skip))},
+  return std::max(start_of(after_skip(generation_of(LogPosition{backup}), skip) + 1),
                   replaced ? position_above(*replaced) : no_position);
 }
 

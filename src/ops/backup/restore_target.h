@@ -15,7 +15,7 @@
 
 namespace wharf::ops {
 
-// A restored database's own positions lie at least so far past those of the pages that it was given.
+// A restore skips at least so many generations, until `last_to_skip`.
 inline constexpr Generation restore_skip = 1 << 24;
 
 // When a main file was restored, which none of its own commits can precede. It follows the Origin, and is sealed likewise.

@@ -266,8 +266,8 @@ void Cleanup::help(Lane& lane, const Deadline& call, platform::Nanos transaction
   next_look_at_.set(done_at + (worked || others_at_work ? busy_look_interval : idle_look_interval));
 }
 
-tree::HiddenTree Cleanup::add_hidden(Lane& lane, PageEditor& pages, PageId root, uint64_t id_min) {
-  tree::HiddenTree hidden = tree::add_hidden(pages, root, handle_.incarnation(), id_min);
+tree::HiddenTree Cleanup::add_hidden(Lane& lane, PageEditor& pages, PageId root, LogPosition start) {
+  tree::HiddenTree hidden = tree::add_hidden(pages, root, handle_.incarnation(), start);
   const std::lock_guard lock(mutex_);
   uint64_t& lowest = lowest_ids_.try_emplace(lane.committer().tenure(), hidden.id).first->second;
   lowest = std::min(lowest, hidden.id);

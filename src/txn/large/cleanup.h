@@ -40,7 +40,7 @@ class Cleanup {
   void help(Lane& lane, const Deadline& call, platform::Nanos transaction_began_at);
 
   // Every hidden tree of this handle's is made so, in a commit of `lane`.
-  tree::HiddenTree add_hidden(Lane& lane, PageEditor& pages, PageId root, uint64_t id_min = 1);
+  tree::HiddenTree add_hidden(Lane& lane, PageEditor& pages, PageId root, LogPosition start = no_position);
   // Gives up a hidden tree of this handle's, which nobody else would free while it lives. With no memory to
   // note it, it stays until the handle has closed. Call `release_abandoned` after the last of them.
   void note_abandoned(Lane& lane, uint64_t hidden_id) noexcept;

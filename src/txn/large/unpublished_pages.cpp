@@ -20,8 +20,8 @@ UnpublishedPages::UnpublishedPages(Engine& engine, Lane& lane, const Chunker& ch
       expected_pages_(expected_pages),
       images_(images ? std::move(images)
                      : std::make_shared<ImageQueue>(engine.handle(), engine.spare_buffers())) {
-  // The id tells a backup how old the pages that it leaves out can be.
-  const uint64_t start = number_of(engine.handle().ordered());
+  // It tells a backup how old the pages that it leaves out can be.
+  const LogPosition start = engine.handle().ordered();
   chunker_.commit(lane,
                   [&](Chunk& pages) { hidden_id_ = engine.cleanup().add_hidden(lane, pages, 0, start).id; });
 }
