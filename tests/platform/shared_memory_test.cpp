@@ -33,6 +33,7 @@ class SharedMemory : public testing::Test {
 #if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
 TEST_F(SharedMemory, ACachedSnapshotAndGetMakeNoSystemCall) {
   Child reader([&] {
+    instrumented::stop_shaking();
     Database database = Database::open(path_);
     put_rows(database, "t", rows_);
     const Table table = database.table("t");

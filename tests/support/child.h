@@ -47,7 +47,9 @@ class Child : public Process {
 
  private:
   bool wait() {
-    return has_ended() || eventually([&] { return poll(); });
+    if (has_ended() || eventually([&] { return poll(); })) return true;
+    std::cerr << "process " << id() << " neither stopped nor ended within " << patience.count() << " s\n";
+    return false;
   }
 };
 

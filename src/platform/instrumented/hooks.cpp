@@ -20,7 +20,7 @@ std::atomic<const StepHandler*> step_handler;
 std::atomic<const char*> constant_choice;
 std::atomic<uint32_t> unusual_one_in;
 
-const bool shakes = std::getenv("WHARF_SHAKE") != nullptr;  // see scripts/shake
+std::atomic<bool> shakes = std::getenv("WHARF_SHAKE") != nullptr;  // see scripts/shake
 
 // At one step in 32, for up to 0.3 ms, and seldom for up to 8.
 void sleep_at_random() {
@@ -45,8 +45,12 @@ void instrumented::take_unusual_paths(uint32_t one_in) {
   unusual_one_in = one_in;
 }
 
+void instrumented::stop_shaking() {
+  shakes = false;
+}
+
 void reached(const char* step) {
-  if (shakes) sleep_at_random();
+  if (shakes.load(std::memory_order_relaxed)) sleep_at_random();
   const StepHandler* handler = step_handler.load(std::memory_order_acquire);
   if (handler != nullptr && handler->call) handler->call(step);
 }

@@ -19,4 +19,7 @@ void take_unusual_paths(uint32_t one_in);
 // Makes one choice true every time, here and in processes forked from here. `choice` must last; null is none.
 void always_choose(const char* choice);
 
+// Ends the random sleeps of scripts/shake in this process, for a test that forbids system calls.
+void stop_shaking();
+
 }  // namespace wharf::instrumented
