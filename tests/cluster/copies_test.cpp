@@ -202,9 +202,14 @@ TEST_F(Copies, MissNoPageThatTheStandbyChangesByConfirmingItsTailMeanwhile) {
   };
   put("0", "other");
   standby_->append(primary_->read_commits(standby_->last().number, 1 << 20));
-  put("0", "first");
-  for (int row = 0; row < 200; ++row) put(("z" + std::to_string(row)).c_str(), "in later parts");
+  // A primary takes no commit once an earlier one has waited a second for its majority.
   confirm_all(primary_);
+  put("0", "first");
+  confirm_all(primary_);
+  for (int row = 0; row < 200; ++row) {
+    put(("z" + std::to_string(row)).c_str(), "in later parts");
+    confirm_all(primary_);
+  }
 
   while (!next_part().is_last) copy_parts(1);
   confirm_all(standby_);

@@ -2,6 +2,7 @@
 #include <deque>
 
 #include "operations/fixture.h"
+#include "shared/bell.h"
 #include "support/handle_of.h"
 #include "support/heap.h"
 
@@ -53,10 +54,15 @@ TEST_F(LargeCrowd, NapsLongerWhileAnotherZeroesTheLog) {
     while (!block.keeper.compare_exchange({block.keeper.load().key, 0}, {UINT32_MAX, region.incarnation()}))
       continue;
     block.zeroed.store(0);
+    const Bell bell(region->for_zeros.bell);
+    const uint32_t first_signal = bell.signal();
     instrumented::on_step([&](std::string_view step) {
       thread_local platform::Nanos last_look = 0;
       thread_local int looks = 0;
+      thread_local uint32_t signal = first_signal;
       if (step != "segments.waits_for_zeros") return;
+      // The filler of any other segment rings the bell, which rightly ends a nap.
+      if (const uint32_t rung = bell.signal(); std::exchange(signal, rung) != rung) looks = 0;
       if (++looks == 3) _exit(platform::now() - last_look >= members * platform::microsecond ? 0 : 1);
       region->for_zeros.wakings.fetch_add(members);  // as if all the others were waiting too
       last_look = platform::now();

@@ -85,11 +85,15 @@ void tear_log_at(const std::string& log, uint64_t offset, uint32_t segment_bytes
     overwrite(log, place - place % disk_sector_bytes, std::string(disk_sector_bytes, 0));
 }
 
+// A handle that is open may finish a checkpoint in the background, and then reuse log that the copy needs.
 void copy_database(const std::string& from, const std::string& to) {
-  for (const char* suffix : {"-note", "", "-commits"}) {  // so that no file knows of more than the log holds
-    fs::remove(to + suffix);
-    if (fs::exists(from + suffix)) write_file(to + suffix, read_file(from + suffix));
-  }
+  do {
+    for (const char* suffix :
+         {"-note", "", "-commits"}) {  // so that no file knows of more than the log holds
+      fs::remove(to + suffix);
+      if (fs::exists(from + suffix)) write_file(to + suffix, read_file(from + suffix));
+    }
+  } while (fs::exists(from) && read_file(from) != read_file(to));
 }
 
 std::string memory_path(const std::string& path) {
