@@ -240,8 +240,13 @@ void Database::State::close(std::shared_ptr<State> state) {
   platform::expect_faults();
   state.reset();
   Handle::CloseFailure flush;
-  if (engine.use_count() != 1)
-    flush = failure_of([&] { settle_deferred(engine->handle(), engine->handle().deadline()); });
+  if (engine.use_count() != 1) {
+    flush = failure_of([&] {
+      const Deadline deadline = engine->handle().deadline();
+      flush_deferred(engine->handle(), deadline);
+      acknowledge_deferred(engine->handle(), deadline);
+    });
+  }
   engine.reset();
   report(path, adoption);
   report(path, ending->is_over.load() != 0 ? ending->failure : flush);

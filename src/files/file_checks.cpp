@@ -49,9 +49,21 @@ void FileChecks::before_ordering(bool has_rows) {
 }
 
 void FileChecks::in_flush(const std::optional<platform::FileStatus>& log) noexcept {
-  if (region_.errors().attempt("upkeep.files", [&] { check_rights(files_.check_names(log)); })) return;
-  reached("flush.doubts_files");
-  region_->marks.files_in_doubt.store(1);
+  MarkState& marks = region_->marks;
+  if (!region_.errors().attempt("upkeep.files", [&] { check_rights(files_.check_names(log)); })) {
+    reached("flush.doubts_files");
+    marks.files_in_doubt.store(1);
+  }
+  if (marks.files_in_doubt.load() != 0 || marks.overwritten.load() != 0)
+    marks.doubted_from.compare_exchange(no_position, region_->flush.durable.load() + 1);
+}
+
+void check_files_hold(const Region& region, const FileSet& files, LogPosition position) {
+  const LogPosition doubted_from = region->marks.doubted_from.load();
+  if (doubted_from == no_position || position < doubted_from) return;
+  reached("read.doubts_files");
+  refuse_if_overwritten(region);
+  files.check_names();
 }
 
 // One who has become a guest since its open may have ordered a commit without a look at the rights.

@@ -9,6 +9,10 @@
 
 namespace wharf {
 
+// For whoever has read up to a durable position, and is about to vouch for what it saw. Errc::incompatible if a later open may lack
+// some of those commits. It makes no system call while every flush up to there has found the files sound.
+void check_files_hold(const Region& region, const FileSet& files, LogPosition position);
+
 // Thread-safe.
 class FileChecks {
  public:

@@ -29,10 +29,13 @@ Handle::~Handle() {
   try {
     outcomes_.finish();
     maintenance_.stop();
-    settle_deferred(*this, limit);
-    flushed = true;
+    flush_deferred(*this, limit);
+    const std::optional<Error> doubt =
+        caught([&] { acknowledge_deferred(*this, limit); }, Errc::outcome_unknown);
+    flushed = !doubt;
     idle_lanes_.close();
     session_.close(keeper_, limit);
+    if (doubt && !session_.is_main_file_whole()) throw Error(*doubt);
   } catch (...) {
     if (close_failure_ != nullptr) *close_failure_ = {std::current_exception(), flushed};
   }
@@ -64,7 +67,11 @@ std::unique_ptr<Lane> Handle::new_lane() {
 
 void Handle::check_files_after_flush() {
   if (Marks* const marks = session_.marks()) return marks->after_flush();
-  if (const std::optional<Error> error = caught([&] { refuse_if_overwritten(region()); }, Errc::incompatible))
+  const auto check = [&] {
+    refuse_if_overwritten(region());
+    check_files_hold(region(), files(), last_position);
+  };
+  if (const std::optional<Error> error = caught(check, Errc::incompatible, Errc::io))
     fail_outcome_unknown(path(), error->what());
   if (!session_.is_frozen()) session_.marks_for_checkpoints().note_generation();
 }

@@ -33,18 +33,24 @@ Lane::Lane(const Log& log, const FileSet& files, Marks* marks, const Handover* h
 PageRef Lane::read(PageId id) {
   INVARIANT(pinned_ != no_position);
   if (CachedFrame* const edited = edited_in_draft(id)) return PageRef(*edited);
-  return PageRef(cache_.read(id, pinned_, true));
+  PageRef page(cache_.read(id, pinned_, true));
+  check_after_read();
+  return page;
 }
 
 SkimmedPage Lane::skim(PageId id, bool is_leaf) {
   INVARIANT(pinned_ != no_position);
-  return sees_draft_ ? SkimmedPage{read(id)} : cache_.skim(id, pinned_, is_leaf, !only_reads_);
+  if (sees_draft_) return {read(id)};
+  SkimmedPage page = cache_.skim(id, pinned_, is_leaf, !only_reads_);
+  check_after_read();
+  return page;
 }
 
 void Lane::read_into(PageId id, MutableBytes body) {
   INVARIANT(pinned_ != no_position);
   if (edited_in_draft(id) != nullptr) return committer_.draft().read_into(id, body);
   cache_.read_into(id, pinned_, true, body);
+  check_after_read();
 }
 
 size_t Lane::try_read_many_into(PageId first, MutableBytes bodies) {
@@ -121,11 +127,15 @@ void Lane::post(LogPosition position) {
 
 LogPosition Lane::pin_as_onlooker() {
   unpin();
+  guard_.before_pin();
   const Lookout::Sight sight = lookout_->hold_newest();
   last_commit_ = sight.point.commit;
   history_end_ = sight.history_end;
   may_be_behind_ = sight.may_be_behind;
-  return pinned_ = sight.point.position;
+  pinned_ = sight.point.position;
+  guard_.after_pin(*this);
+  guard_.check_follows(*this);
+  return pinned_;
 }
 
 Point Lane::point() {
@@ -143,9 +153,12 @@ uint64_t Lane::token() {
 bool Lane::pin_at(LogPosition position) {
   sees_draft_ = false;
   if (lookout_ != nullptr) {
+    guard_.before_pin();
     const bool is_held = lookout_->try_hold(position);
     unpin();
-    if (is_held) pinned_ = position;
+    if (!is_held) return false;
+    pinned_ = position;
+    guard_.after_pin(*this);
   } else {
     post(position);
     if (Reset(region_).target() > position) unpin();

@@ -5,6 +5,7 @@
 #include "attach/handover.h"
 #include "base/scope_exit.h"
 #include "commit/committer.h"
+#include "handle/history_guard.h"
 #include "shared/snapshots.h"
 #include "wharf/stats.h"
 
@@ -83,6 +84,9 @@ class Lane final : public PageReader {
 
  private:
   void make_way_for_commits();
+  void check_after_read() {
+    if (lookout_ != nullptr) guard_.check_after_read(pinned_);
+  }
   CachedFrame* edited_in_draft(PageId id) { return sees_draft_ ? committer_.draft().edited(id) : nullptr; }
   LogPosition choose_and_pin(Start start);
   LogPosition pin_as_onlooker();
@@ -97,6 +101,7 @@ class Lane final : public PageReader {
   const bool is_for_relay_;  // which must not wait for commits that it has yet to fetch
   OwnSlot slot_;
   PageCache cache_;
+  HistoryGuard guard_{region_, cache_};  // for an onlooker
   LogPosition pinned_{};
   CommitNumber last_commit_ = 0;
   std::optional<LogPoint> history_end_;

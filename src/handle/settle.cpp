@@ -60,7 +60,8 @@ void settle_commit(Handle& handle, Committer& committer, LogPosition position, c
 void settle_read(Handle& handle, Committer* waiter, LogPosition position, const Deadline& deadline) {
   const Region& region = handle.log().region();
   const bool is_confirmed = waiter == nullptr || is_plainly_confirmed(region, position);
-  if (is_confirmed && !Reset(region).is_behind_damage(position)) return;
+  if (is_confirmed && !Reset(region).is_behind_damage(position))
+    return check_files_hold(region, handle.files(), position);
   reached("txn.await_read_durable");
   Traffic(region->flush.traffic).note_reader();
   try {
@@ -106,26 +107,33 @@ bool try_settle(Handle& handle, const Finding& commit) {
     handle.outcomes().see_to_flush(commit);
     return false;
   }
-  try {
-    settle(handle, nullptr, commit.latest, Deadline(0));
-  } catch (const BehindDamage& damage) {
-    if (damage.cause != Errc::busy && damage.cause != Errc::no_space) throw;
-    return false;  // a checkpoint may yet pass it
-  }
-  handle.outcomes().note_acknowledged(commit.latest);
-  return true;
+  bool is_settled = true;
+  handle.outcomes().noting_doubt(commit.latest, [&] {
+    try {
+      settle(handle, nullptr, commit.latest, Deadline(0));
+    } catch (const BehindDamage& damage) {
+      if (damage.cause != Errc::busy && damage.cause != Errc::no_space) throw;
+      is_settled = false;  // a checkpoint may yet pass it
+    }
+  });
+  if (is_settled) handle.outcomes().note_acknowledged(commit.latest);
+  return is_settled;
 }
 
-// A close that has nothing to wait for does not look at the files' names: its last checkpoint stores the commits either way.
-void settle_deferred(Handle& handle, const Deadline& deadline) {
+void flush_deferred(Handle& handle, const Deadline& deadline) {
   const LogPosition last = handle.outcomes().last_deferred();
   if (last == no_position) return;
-  if (is_of_cluster(handle.log().region())) {
-    await_deferred(handle, deadline);
-  } else if (last > handle.durable()) {
-    settle_commit(handle, handle.lane()->committer(), last, Deadline(Deadline::forever));
-  }
-  if (handle.log().reset().is_behind_damage(last)) acknowledge(handle, nullptr, last, last, deadline);
+  if (is_of_cluster(handle.log().region())) return await_deferred(handle, deadline);
+  if (last <= handle.durable()) return;
+  handle.outcomes().noting_doubt(
+      last, [&] { handle.lane()->committer().await_durable(last, Deadline(Deadline::forever)); });
+}
+
+void acknowledge_deferred(Handle& handle, const Deadline& deadline) {
+  const LogPosition last = handle.outcomes().last_deferred();
+  if (last == no_position) return;
+  if (handle.outcomes().last_unacknowledged() || handle.log().reset().is_behind_damage(last))
+    acknowledge(handle, nullptr, last, last, deadline);
 }
 
 }  // namespace wharf

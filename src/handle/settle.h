@@ -19,6 +19,7 @@ void settle(Handle& handle, Committer* waiter, LogPosition position, const Deadl
 void settle_commit(Handle& handle, Committer& committer, LogPosition position, const Deadline& deadline);
 
 // For a caller that has read up to `position` and committed nothing, so no failure is Errc::outcome_unknown.
+// It may skip the wait, but never the look at the files.
 void settle_read(Handle& handle, Committer* waiter, LogPosition position, const Deadline& deadline);
 
 // For the commit that `find` looks up in the history, which may be any host's. The result is not Fate::pending.
@@ -31,7 +32,9 @@ inline void settle_ticket(Handle& handle, Ticket ticket) {
 // The same with no wait, for a commit that is confirmed or pending. It sees to it that someone is flushing.
 bool try_settle(Handle& handle, const Finding& commit);
 
-// For a close, and the handle's deferred commits. It waits for their flush without limit, since to give up would lose them.
-void settle_deferred(Handle& handle, const Deadline& deadline);
+// The two halves of `settle` for a close, and the handle's deferred commits. The first waits for their flush without limit, since to give
+// up would lose them. If the second fails, a last checkpoint may still save them.
+void flush_deferred(Handle& handle, const Deadline& deadline);
+void acknowledge_deferred(Handle& handle, const Deadline& deadline);
 
 }  // namespace wharf

@@ -79,7 +79,9 @@ void Tap::refresh() {
   confirmed_ = {};
   commits_.refresh();
   if (node_settings(region_).has(NodeSettings::copying)) fail_rewritten(handle_);
-  settle_read(handle_, nullptr, before.position, handle_.deadline());
+  // If only the files are in doubt, the archive is what saves those commits.
+  if (Reset(region_).is_behind_damage(before.position))
+    settle_read(handle_, nullptr, before.position, handle_.deadline());
   confirmed_ = {before.position, std::min(before.commit, wharf::confirmed(region_).commit)};
 }
 

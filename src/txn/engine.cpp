@@ -99,7 +99,10 @@ Engine::WorkspacePtr Engine::begin(Mode mode, Fresh fresh, const ExclusiveOption
     take_snapshot();
     result->note_latest();
   }
-  if (mode != Mode::exclusive && fresh >= Fresh::latest) check_doubts_are_recoverable(*result);
+  if (mode != Mode::exclusive && fresh >= Fresh::latest) {
+    check_files_hold_doubts(fresh == Fresh::settled ? result->position() : no_position);
+    check_doubts_are_recoverable(*result);
+  }
   if (doubts) handle_.outcomes().note_settled(*doubts);
   return result;
 }
@@ -134,7 +137,19 @@ void Engine::pin(Workspace& workspace, Mode mode, Fresh fresh) {
   }
 }
 
-// A read is taken as the last word on a commit in doubt, so it must not show one that no recovery would reach.
+// A read is taken as the last word on a commit in doubt, so it must not show one that the next open would not find.
+void Engine::check_files_hold_doubts(LogPosition settled) {
+  const Region& region = handle_.log().region();
+  if (region->marks.doubted_from.load() == no_position) return;
+  const LogPosition in_doubt = std::max(settled, handle_.outcomes().must_see());
+  if (const auto error =
+          caught([&] { check_files_hold(region, handle_.files(), in_doubt); }, Errc::incompatible)) {
+    fail(Errc::incompatible, handle_.path(), "has commits in doubt that a later open may not find (",
+         error->what(), "); to save its rows, take a backup or ask for a local read");
+  }
+}
+
+// Nor may it show one that no recovery would reach.
 void Engine::check_doubts_are_recoverable(Workspace& workspace) {
   const Log& log = handle_.log();
   if (!log.reset().has_damage()) return;

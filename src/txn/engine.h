@@ -69,6 +69,7 @@ class Engine {
   WorkspacePtr idle_workspace();
   void pin(Workspace& workspace, Mode mode, Fresh fresh);
   void pin_exclusively(Workspace& workspace, const ExclusiveOptions& options);
+  void check_files_hold_doubts(LogPosition settled);
   void check_doubts_are_recoverable(Workspace& workspace);
   bool try_disclose(Workspace& workspace);
 

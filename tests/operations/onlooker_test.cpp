@@ -266,6 +266,59 @@ TEST_F(Onlooker, NeverAnswersFromAHistoryThatACopyHasReplaced) {
       Errc::incompatible);
 }
 
+// A copy is put back, and so many sessions follow that its header passes for a later one. The parameter is whether the copier
+// truncates the file.
+class OnlookerOfACopy : public Onlooker, public testing::WithParamInterface<bool> {
+ protected:
+  void put_back_and_go_on() const {
+    if (GetParam()) fs::resize_file(path_, 0);
+    overwrite(path_, 0, copy_);
+    for (int session = 0; session < 10; ++session) put_rows(writer(), "other", {{"key", concat(session)}});
+  }
+
+  std::string copy_ = read_file(path_);
+  Rows second_ = numbered_rows(100, 200, 77);
+};
+
+TEST_P(OnlookerOfACopy, MixesNoPageOfItIntoAnOpenSnapshot) {
+  put_rows(writer(), "t", second_);
+  Database reader = onlooker();
+  const Table table = reader.table("t");
+  Snapshot snapshot = reader.snapshot();
+  ASSERT_EQ(snapshot.get(table, key_of(0)), second_.at(key_of(0)));
+  put_back_and_go_on();
+  EXPECT_THAT([&] { return snapshot.get(table, key_of(99)); }, FailsWith(Errc::incompatible, "overwritten"));
+}
+
+// Its table would name the one that the copy's history has made since.
+TEST_P(OnlookerOfACopy, TakesNoSnapshotOfIt) {
+  put_rows(writer(), "lost", second_);
+  Database reader = onlooker();
+  ASSERT_EQ(reader.snapshot().get(reader.table("lost"), key_of(0)), second_.at(key_of(0)));
+  put_back_and_go_on();
+  for (int tries = 0; tries < 2; ++tries)
+    EXPECT_THAT([&] { return reader.snapshot(); }, FailsWith(Errc::incompatible, "overwritten"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Truncates, OnlookerOfACopy, testing::Bool());
+
+// The copy has the epoch of the snapshot, and lacks its last commit.
+TEST_F(Onlooker, MixesNoPageOfALiveCopyIntoAnOpenSnapshot) {
+  std::optional<Database> database = writer();
+  put_rows(*database, "other", {{"key", "before the copy"}});
+  copy_database(path_, dir_.file("copy"));
+  const Rows second = numbered_rows(100, 200, 77);
+  put_rows(*database, "t", second);
+  database.reset();
+  Database reader = onlooker();
+  const Table table = reader.table("t");
+  Snapshot snapshot = reader.snapshot();
+  for (const char* suffix : {"", "-commits"})
+    write_file(path_ + suffix, read_file(dir_.file("copy") + suffix));
+  for (int session = 0; session < 10; ++session) put_rows(writer(), "other", {{"key", concat(session)}});
+  EXPECT_THAT([&] { return snapshot.get(table, key_of(99)); }, FailsWith(Errc::incompatible, "overwritten"));
+}
+
 // The watch is driven by hand, since a notifier's thread might look while the writer is still there.
 TEST_F(Onlooker, ItsFeedWakesForAWriterThatCameAndWentBetweenTwoLooks) {
   const auto enable = [](Database database) { return enable_feed(database, {"t"}); };

@@ -15,6 +15,8 @@ struct alignas(128) HistoryState {
   // The end of the log as the session found it. An onlooker's is earlier if a disk that has turned read-only cannot say
   // whether it has the last records.
   AtomicLogPoint certain;
+  AtomicPair<CommitNumber>
+      shown;  // an onlooker's own: the last commit that it has shown, and its tag (handle/history_guard.h)
 
   // commit/rollback_watch.h. Anyone writes these, after any new tag that they call for.
   Atomic<uint32_t> was_renewed;  // set before the tag changes, and never cleared

@@ -21,6 +21,8 @@ struct alignas(128) MarkState {
   // These two are set for good (files/file_checks.h): by a handle that does not own the log, before it flushes, and by a
   // flush, before it publishes. After a death, the next flush looks again.
   Atomic<uint32_t> has_guest, files_in_doubt;
+  // Set once, before it publishes, by the first flush that finds the files in doubt or overwritten. After a death, the next sets it.
+  Atomic<LogPosition> doubted_from;
   LeaseWord turn;  // to write the in-use mark, and then to allocate the main file's reserve
   WaitState for_turn;
   // Raised before that generation is noted in the header. A death leaves the note behind by one. A recovery raises it
