@@ -86,6 +86,8 @@ Database open_to_found(const StateDirectory& state_dir, Time timeout) {
   location.is_for_relay = true;
   Database database = Database::State::open(location, {.timeout = timeout});
   if (glance_at(database).is_member) fail(Errc::invalid_argument, location.path, "is in a cluster already");
+  const FileSet& files = Database::State::engine_behind(database).handle().files();
+  if (claim_on(files.path(), &files.main())) fail_in_hosts_place(files.path());
   return database;
 }
 

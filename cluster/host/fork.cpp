@@ -39,7 +39,7 @@ std::optional<Descriptor> try_lock_fork(const StateDirectory& state_dir) {
 
 // It is removed last, and so tells a fork that was cut short from a restore of the operator's own.
 fs::path backup_in(const StateDirectory& state_dir) {
-  return state_dir.directory() / "fork-backup";
+  return state_dir.directory() / fork_backup_name;
 }
 
 File open_main(const StateDirectory& state_dir) {

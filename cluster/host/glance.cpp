@@ -49,11 +49,13 @@ std::string host_list_at(const std::filesystem::path& path) {
 
 Glance glance_at_peer(const std::filesystem::path& path) {
   Glance glance = glance_at(path);
-  if (!glance.is_member)
-    fail(Errc::invalid_argument, path.string(),
-         "is in no cluster. To make it a primary, run `wharf cluster init`; ",
-         "a standby must start at a name that is free");
-  return glance;
+  if (glance.is_member) return glance;
+  const platform::Path main = platform::resolve_path(path.string());
+  if (const auto file = platform::File::open(main, platform::Access::read); file && claim_on(main, &*file))
+    fail_in_hosts_place(main);
+  fail(Errc::invalid_argument, path.string(),
+       "is in no cluster. To make it a primary, run `wharf cluster init`; ",
+       "a standby must start at a name that is free");
 }
 
 }  // namespace wharf::cluster

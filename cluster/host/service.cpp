@@ -244,17 +244,22 @@ bool Service::unmark_if_removed() {
   return true;
 }
 
-// They are written again and again, since old files are cleared from /var/tmp.
+// They are written again and again, since old files are cleared from /var/tmp. They also follow the database's rights.
 void Service::tend_marks(Time now) {
   if (!engine_.has_database()) return;
   const Record* record = relay_.record();
   const bool is_unlisted =
       record == nullptr || (!record->peers.empty() && !record->peers.contains(options_.relay.name));
   if (is_unlisted && unmark_if_removed()) return;
-  if (now < mark_at_) return;
+  const platform::File& main = engine_.handle().files().main();
+  const platform::FileStatus status = main.status();
+  const uint64_t rights = status.rights ^ main.hidden_rights_digest(status);
+  if (std::exchange(marked_rights_, rights) == rights && now < mark_at_ && !taken_name_) return;
   const bool is_first = std::exchange(mark_at_, now + mark_gap) == Time();
+  const bool is_marked = engine_.mark_machine();
+  taken_name_ = find_name_taken_from_marks(main, engine_.has_quorum());
   if (!is_first) lagging_.mark_again();
-  if (!engine_.mark_machine() && is_first)
+  if (!is_marked && is_first)
     options_.relay.log(
         "nothing outside the database's volume says that it is in a cluster; let this user write to "
         "/var/lib/wharf");
@@ -362,6 +367,11 @@ HostReport Service::report() {
   observer_.list_weaknesses(observer_.condition(mode_, probe_.failure()), report);
   if (!last_trouble_.empty() && steady_now() - trouble_at_ < trouble_lasts)
     report.problems.push_back(last_trouble_);
+  if (taken_name_) {
+    report.problems.push_back(
+        printable(concat("a stranger's file has the name of this host's mark, ", *taken_name_,
+                         "; have root delete it, or let the relay's user write to /var/lib/wharf")));
+  }
   if (engine_.has_quorum() && !enrolment_) {
     const auto complain = [&] {
       fail_in_quorums_place(Errc::busy, state_dir_.database().string(), "has found no other");

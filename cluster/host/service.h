@@ -76,6 +76,8 @@ class Service {
   bool has_forked_elsewhere_ = false;  // as etcd says
   std::optional<uint64_t> refusals_;   // as in NodeState
   Time mark_at_{};
+  uint64_t marked_rights_ = 0;
+  std::optional<platform::Path> taken_name_;  // as find_name_taken_from_marks gave it
   bool has_marked_term_ = false;
   std::string last_trouble_;
   Time trouble_at_{};

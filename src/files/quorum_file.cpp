@@ -4,11 +4,13 @@
 #include <filesystem>
 #include <sstream>
 
+#include "files/file_header.h"
 #include "platform/environment.h"
+#include "platform/output.h"
+#include "platform/trust.h"
 
 namespace wharf {
 
-using platform::Access;
 using platform::File;
 using platform::Path;
 
@@ -19,102 +21,74 @@ constexpr const char* of_quorum = "quorum";
 constexpr const char* of_any_host = "host";
 constexpr const char* of_epoch = "epoch";
 constexpr const char* of_version = "version";
-constexpr const char* last_resort =
-    "/var/tmp/";  // where a mark also holds its database's path, for whoever tidies up
 
-// The places for a mark outside the database's folder. The first goes by the folder's own name, so that it holds however the
+// The marks outside the database's folder. The first goes by the folder's own name, so that it holds however the
 // directory around that is mounted or moved. The others are the machine's, and so outlast the database's whole volume.
-std::vector<Path> outer_places(const Path& main, const char* kind = of_quorum) {
+std::vector<ClusterMark> outer_marks(const Path& main, const char* kind) {
   const std::filesystem::path whole = main.text();
   if (!whole.is_absolute()) return {};
   const std::filesystem::path folder = whole.parent_path();
-  const auto name_for = [&](const std::string& way) { return concat(".wharf-", kind, "-", checksum(way)); };
-  return {(folder.parent_path() / name_for(folder.filename() / whole.filename())).string(),
-          "/var/lib/wharf/" + name_for(whole), last_resort + name_for(whole)};
-}
-
-// In a directory such as /tmp, a stranger could otherwise shut a database's users out.
-bool may_mark(uint32_t user, const Path& main, const File* file) {
-  if (file != nullptr) return user == file->status().owner;
-  return user == 0 || user == platform::own_user() || user == platform::owner_at(main.with_name("."));
-}
-
-std::optional<uint64_t> read_id(const Path& path, const Path& main, const File* file) {
-  if (!platform::size_of(path)) return std::nullopt;
-  const std::optional<File> found = File::open_found(path, Access::read);
-  if (!found) {
-    const std::optional<uint32_t> owner = platform::owner_if_unreadable(path);
-    return owner && may_mark(*owner, main, file) ? std::optional(unreadable_id) : std::nullopt;
-  }
-  if (found->is_in_sticky_directory() && !may_mark(found->status().owner, main, file)) return std::nullopt;
-  uint64_t database_id = 0;
-  found->read(0, mutable_bytes_of(database_id));
-  return database_id;
-}
-
-void write_id(const Path& path, const Path& partial, const Path& main, const File* file,
-              uint64_t database_id) {
-  if (read_id(path, main, file) == database_id) return;
-  platform::remove_file(partial);  // or else the creation fails
-  const std::optional<File> made =
-      file != nullptr ? File::create_like(partial, *file) : File::open(partial, Access::create);
-  if (!made) fail(Errc::io, partial, "cannot be created; move away whatever has that name");
-  made->write(0, bytes_of(database_id));
-  if (path.text().starts_with(last_resort)) made->write(sizeof database_id, main.text());
-  made->sync();
-  platform::rename_file(partial, path);
-  made->sync_directory(path);
-}
-
-void remove_durably(const Path& path) {
-  const std::optional<File> file = File::open_found(path, Access::read);
-  if (!platform::remove_if_permitted(path)) fail(Errc::read_only, path, "cannot be removed");
-  if (file) file->sync_directory(path);
-}
-
-bool write_marks(const File& main, const char* kind, uint64_t id) {
-  const auto write = [&](const Path& place) {
-    return !caught([&] { write_id(place, place + "-new", main.path(), &main, id); }, Errc::read_only,
-                   Errc::not_found, Errc::no_space, Errc::io);
+  const auto mark_in = [&](const std::filesystem::path& directory, const std::string& way) {
+    return ClusterMark((directory / concat(".wharf-", kind, "-", checksum(way))).string(), main, way);
   };
-  const std::vector<Path> places = outer_places(main.path(), kind);
-  if (places.empty()) return false;
-  write(places.front());
-  // A passing error can have put a quorum's mark there.
-  if (kind == std::string_view(of_epoch) && read_id(outer_places(main.path()).back(), main.path(), &main))
-    write(places.back());
-  return std::any_of(places.begin() + 1, places.end(), write);
+  return {mark_in(folder.parent_path(), folder.filename() / whole.filename()),
+          mark_in("/var/lib/wharf", whole), mark_in(ClusterMark::shared_directory, whole)};
 }
 
-void remove_marks(const Path& main, const File* file, const char* kind) {
-  for (const Path& place : outer_places(main, kind)) {
-    if (read_id(place, main, file)) remove_durably(place);
+ClusterMark quorum_file_of(const Path& main) {
+  return {quorum_file_path(main), main, std::string(main.name())};
+}
+
+// Every place gets one, since some user of the database may be unable to look in any one of them.
+bool write_marks(const File& main, const char* kind, uint64_t number) {
+  const std::vector<ClusterMark> marks = outer_marks(main.path(), kind);
+  bool has_marked_machine = false;
+  for (const ClusterMark& mark : marks) {
+    if (!caught([&] { mark.write(&main, number); }, Errc::read_only, Errc::not_found, Errc::no_space,
+                Errc::io))
+      has_marked_machine |= &mark != &marks.front();
   }
+  return has_marked_machine;
+}
+
+void remove_marks(const Path& main, const char* kind) {
+  for (const ClusterMark& mark : outer_marks(main, kind)) mark.remove();
 }
 
 bool is_claimed_by_relay(const Path& main) {
   const Path directory = relay_directory_of(main);
-  if (!platform::size_of(concat(directory, "/", host_file_name))) return false;
-  const std::optional<uint32_t> owner = platform::owner_at(directory);
-  return !platform::may_be_a_strangers(directory) || owner == 0U || owner == platform::owner_at(main) ||
-         owner == platform::owner_at(main.with_name("."));
+  return platform::size_of(concat(directory, "/", host_file_name)) &&
+         platform::trust_in(directory, main) != platform::Trust::none;
 }
 
-bool has_marks(const Path& main, const char* kind) {
-  return std::ranges::any_of(outer_places(main, kind),
-                             [&](const Path& place) { return read_id(place, main, nullptr).has_value(); });
+// A doubtful mark cannot be told from a forgery, so it does not shut a database whose id it lacks.
+std::optional<uint64_t> id_in(const ClusterMark& mark, const File* file) {
+  const std::optional<ClusterMark::Found> found = mark.find();
+  if (!found) return std::nullopt;
+  if (found->is_doubtful && file != nullptr) {
+    std::optional<FileHeader> header;
+    unrecorded(
+        "the mark then counts", [&] { header = read_file_header(*file); }, Errc::corrupt, Errc::incompatible);
+    if (header && header->identity.database_id != found->number) return std::nullopt;
+  }
+  return found->number;
+}
+
+// What must go before the name is free.
+std::string files_that_claim(const Path& main) {
+  std::string text;
+  const auto add = [&](const ClusterMark& mark) {
+    if (const std::optional<ClusterMark::Found> found = mark.find()) text += " " + found->path.text();
+  };
+  add(quorum_file_of(main));
+  if (is_claimed_by_relay(main)) text += " " + relay_directory_of(main).text();
+  for (const char* kind : {of_quorum, of_any_host, of_version, of_epoch})
+    std::ranges::for_each(outer_marks(main, kind), add);
+  return text;
 }
 
 std::string way_out(const Path& main) {
-  std::string text = "If this host has left that cluster, delete";
-  if (platform::size_of(quorum_file_path(main))) text += " " + quorum_file_path(main).text();
-  if (is_claimed_by_relay(main)) text += " " + relay_directory_of(main).text();
-  for (const char* kind : {of_quorum, of_any_host}) {
-    for (const Path& place : outer_places(main, kind)) {
-      if (platform::size_of(place)) text += " " + place.text();
-    }
-  }
-  return text;
+  return "If this host has left that cluster, delete" + files_that_claim(main);
 }
 
 }  // namespace
@@ -127,15 +101,50 @@ Path relay_directory_of(const Path& main) {
   return main.with_name(concat(".", main.name(), "-relay"));
 }
 
+// A relay's directory is made before `init` has changed the files, and removed after `leave` has. So it claims only a free name.
+std::optional<NameClaim> claim_on(const Path& main, const File* file) {
+  if (const std::optional<uint64_t> id = id_in(quorum_file_of(main), file)) return NameClaim{true, *id};
+  for (const char* kind : {of_quorum, of_any_host}) {
+    for (const ClusterMark& mark : outer_marks(main, kind)) {
+      if (const std::optional<uint64_t> id = id_in(mark, file)) return NameClaim{kind == of_quorum, *id};
+    }
+  }
+  return file == nullptr && is_claimed_by_relay(main) ? std::optional(NameClaim{}) : std::nullopt;
+}
+
 void check_may_create(const Path& main) {
   if (platform::size_of(main).value_or(0) != 0) return;
-  if (read_quorum_file(main, nullptr))
-    fail_in_quorums_place(Errc::not_found, main, "has no database until its relay has copied that");
-  if (is_claimed_by_relay(main) || has_marks(main, of_any_host)) {
-    fail(Errc::not_found, main, "belongs to a cluster, and has no database until its relay has copied that. ",
-         way_out(main));
+  if (const std::optional<NameClaim> claim = claim_on(main, nullptr)) {
+    constexpr const char* lack = "has no database until its relay has copied that";
+    if (claim->by_quorum) fail_in_quorums_place(Errc::not_found, main, lack);
+    fail(Errc::not_found, main, "belongs to a cluster, and ", lack, ". ", way_out(main));
   }
   if (is_quorum_required(main)) fail_for_lack_of_quorum(Errc::not_found, main, "there is no database yet");
+}
+
+void check_may_restore_to(const Path& main, std::span<const File* const> sources) {
+  if (!claim_on(main, nullptr)) return;
+  const Path fork = concat(relay_directory_of(main), "/", fork_backup_name);
+  if (sources.size() == 1 && is_name_of(fork, *sources[0]) == true) return;
+  fail(Errc::invalid_argument, main,
+       "belongs to a cluster, which a restored database would be no part of, so it was left untouched. To "
+       "mend this "
+       "host, move its files away and start its relay, which copies the database. To take the whole cluster "
+       "back, "
+       "stop the relays and programs on every host, move their databases' files away, and on each delete the "
+       "files "
+       "that this refusal names there. Then restore on one host, run `wharf cluster init`, and start the "
+       "relays. "
+       "Here those files are",
+       files_that_claim(main));
+}
+
+void fail_in_hosts_place(const Path& main) {
+  fail(Errc::incompatible, main,
+       "belongs to a cluster, and holds files that are no part of that; move them away, and start "
+       "wharf-relay, "
+       "which copies the database. ",
+       way_out(main));
 }
 
 bool is_quorum_required(const Path& main) {
@@ -152,19 +161,12 @@ void fail_for_lack_of_quorum(Errc code, const Path& main, std::string_view what)
 }
 
 std::optional<uint64_t> read_quorum_file(const Path& main, const File* file) {
-  if (const std::optional<uint64_t> id = read_id(quorum_file_path(main), main, file)) return id;
-  if (file != nullptr && platform::owner_if_unreadable(quorum_file_path(main)) &&
-      !file->is_in_sticky_directory())
-    return unreadable_id;
-  for (const Path& place : outer_places(main)) {
-    if (const std::optional<uint64_t> id = read_id(place, main, file)) return id;
-  }
-  return std::nullopt;
+  const std::optional<NameClaim> claim = claim_on(main, file);
+  return claim && claim->by_quorum ? std::optional(claim->database_id) : std::nullopt;
 }
 
 void write_quorum_file(const Path& main, const File* file, uint64_t database_id) {
-  write_id(quorum_file_path(main), main.with_name(concat(".", main.name(), "-joins")), main, file,
-           database_id);
+  quorum_file_of(main).write(file, database_id);
   if (file != nullptr) write_outer_marks(*file, database_id, true);
 }
 
@@ -172,9 +174,20 @@ bool write_outer_marks(const File& main, uint64_t database_id, bool by_quorum) {
   return write_marks(main, by_quorum ? of_quorum : of_any_host, database_id);
 }
 
+std::optional<Path> find_name_taken_from_marks(const File& main, bool by_quorum) {
+  const std::vector<ClusterMark> marks = outer_marks(main.path(), by_quorum ? of_quorum : of_any_host);
+  std::optional<Path> taken;
+  for (size_t place = 1; place < marks.size(); ++place) {
+    const std::optional<ClusterMark::Found> found = marks[place].find();
+    if (found && found->path == marks[place].place()) return std::nullopt;
+    if (platform::owner_at(marks[place].place())) taken = marks[place].place();
+  }
+  return taken;
+}
+
 // The epoch marks go last, so that they still prove the others stale after a crash.
-void remove_outer_marks(const Path& main, const File* file) {
-  for (const char* kind : {of_quorum, of_any_host, of_version, of_epoch}) remove_marks(main, file, kind);
+void remove_outer_marks(const Path& main, const File* /*file*/) {
+  for (const char* kind : {of_quorum, of_any_host, of_version, of_epoch}) remove_marks(main, kind);
 }
 
 void write_epoch_marks(const File& main, uint64_t tag) {
@@ -183,47 +196,46 @@ void write_epoch_marks(const File& main, uint64_t tag) {
 
 std::optional<uint64_t> read_epoch_mark(const File& main) {
   std::optional<uint64_t> tag;
-  const std::vector<Path> marks = outer_places(main.path()), epochs = outer_places(main.path(), of_epoch);
+  const auto marks = outer_marks(main.path(), of_quorum), epochs = outer_marks(main.path(), of_epoch);
   for (size_t place = 0; place < marks.size(); ++place) {
-    if (!read_id(marks[place], main.path(), &main)) continue;
-    const std::optional<uint64_t> beside = read_id(epochs[place], main.path(), &main);
+    if (!marks[place].find()) continue;
+    const std::optional<uint64_t> beside = epochs[place].read();
     if (beside.value_or(unreadable_id) == unreadable_id || (tag && tag != beside)) return std::nullopt;
     tag = beside;
   }
   return tag;
 }
 
-void remove_epoch_marks(const Path& main, const File* file) {
-  remove_marks(main, file, of_epoch);
+void remove_epoch_marks(const Path& main, const File* /*file*/) {
+  remove_marks(main, of_epoch);
 }
 
 void remove_marks_of_no_epoch(const Path& main) {
-  if (platform::size_of(quorum_file_path(main))) return;
-  const std::vector<Path> marks = outer_places(main), epochs = outer_places(main, of_epoch);
+  if (quorum_file_of(main).find()) return;
+  const auto marks = outer_marks(main, of_quorum), epochs = outer_marks(main, of_epoch);
   for (size_t place = 0; place < marks.size(); ++place) {
-    if (read_id(marks[place], main, nullptr) && !read_id(epochs[place], main, nullptr))
-      remove_durably(marks[place]);
+    if (!epochs[place].find()) marks[place].remove();
   }
 }
 
 void write_version_marks(const File& main, uint64_t version) {
   write_marks(main, of_version, version);
-  for (const Path& place : outer_places(main.path(), of_version)) {
+  for (const ClusterMark& mark : outer_marks(main.path(), of_version)) {
     if (read_version_marks(main).value_or(version) == version) return;
-    if (read_id(place, main.path(), &main)) write_id(place, place + "-new", main.path(), &main, version);
+    if (mark.find()) mark.write(&main, version);
   }
 }
 
 std::optional<uint64_t> read_version_marks(const File& main) {
   uint64_t highest = unreadable_id;
-  for (const Path& place : outer_places(main.path(), of_version))
-    highest = std::max(highest, read_id(place, main.path(), &main).value_or(unreadable_id));
+  for (const ClusterMark& mark : outer_marks(main.path(), of_version))
+    highest = std::max(highest, mark.read().value_or(unreadable_id));
   return highest == unreadable_id ? std::nullopt : std::optional(highest);
 }
 
 void remove_quorum_file(const File& main) {
   remove_outer_marks(main.path(), &main);
-  if (read_quorum_file(main.path(), &main)) remove_durably(quorum_file_path(main.path()));
+  quorum_file_of(main.path()).remove();
 }
 
 void fail_in_quorums_place(Errc code, const Path& main, std::string_view what) {

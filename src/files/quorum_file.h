@@ -2,13 +2,13 @@
 // own files are replaced, and so tells files from before the quorum, which would answer by themselves, from a lone database.
 //
 // It has copies outside the database's folder, for when all of that is emptied or put back. These are the *outer marks*. A host
-// of lagging standbys has such marks too, which only keep a new database from being made at its name.
+// of lagging standbys has such marks too. A name that has either kind takes only a member's files.
 //
 // A host that was down when its quorum ended still has them. So a member also notes one of the quorum's epochs there, in its
 // *epoch marks*. Files that have that epoch and are in no quorum come from after its end.
 #pragma once
 
-#include "platform/file.h"
+#include "files/cluster_mark.h"
 
 namespace wharf {
 
@@ -18,8 +18,21 @@ platform::Path quorum_file_path(const platform::Path& main);
 inline constexpr const char* host_file_name = "host";
 platform::Path relay_directory_of(const platform::Path& main);
 
+// The one backup that may be restored to a member's name, since it gives a quorum a new id. It has this name in that directory.
+inline constexpr const char* fork_backup_name = "fork-backup";
+
+// What says that a name belongs to a cluster. Creating, opening and restoring all go by this. `file` is the main file, if there is one.
+struct NameClaim {
+  bool by_quorum = false;
+  uint64_t database_id = unreadable_id;
+};
+std::optional<NameClaim> claim_on(const platform::Path& main, const platform::File* file);
 // Errc::not_found if that name has no database, and belongs to a cluster. An empty one would answer in the cluster's place.
 void check_may_create(const platform::Path& main);
+// Errc::invalid_argument if it belongs to a cluster. For a restore or a salvage, whose result is a database of its own.
+void check_may_restore_to(const platform::Path& main, std::span<const platform::File* const> sources);
+// For files that are in no cluster, at the name of a host of lagging standbys.
+[[noreturn]] void fail_in_hosts_place(const platform::Path& main);
 
 // A machine that is put back to before its quorum has no mark left. So the environment, which comes from outside its image, can
 // demand one: WHARF_REQUIRE_QUORUM lists the names of main files, with colons between them, or is 1 for all. It is off by default,
@@ -28,16 +41,15 @@ bool is_quorum_required(const platform::Path& main);
 // `what` completes "this is a quorum's member, but".
 [[noreturn]] void fail_for_lack_of_quorum(Errc code, const platform::Path& main, std::string_view what);
 
-// Stands for the id in a file that this user may not read. To pass over that file would let old files answer.
-constexpr uint64_t unreadable_id = 0;
-
-// The id of the quorum's database, if that name has a quorum file. `file` is the main file, if there is one.
+// The id of the quorum's database, if that name has a quorum's claim.
 std::optional<uint64_t> read_quorum_file(const platform::Path& main, const platform::File* file);
 // These are durable. The first writes the outer marks too, once there is a main file.
 void write_quorum_file(const platform::Path& main, const platform::File* file, uint64_t database_id);
 void remove_quorum_file(const platform::File& main);
 // Says whether it could put one in a directory of the machine's.
 bool write_outer_marks(const platform::File& main, uint64_t database_id, bool by_quorum);
+// A stranger's file, if each mark in those directories has had to yield its name to one. It would hide the mark by going away.
+std::optional<platform::Path> find_name_taken_from_marks(const platform::File& main, bool by_quorum);
 void remove_outer_marks(const platform::Path& main, const platform::File* file);  // with the epoch marks
 
 void write_epoch_marks(const platform::File& main, uint64_t tag);

@@ -5,7 +5,6 @@
 #include <fstream>
 #include <iostream>
 
-#include "files/quorum_file.h"
 #include "refusals.h"
 
 namespace wharf::cluster::test {
@@ -37,7 +36,6 @@ Finished run(const Words& words) {
 }
 
 Site::~Site() {
-  EXPECT_NO_THROW(remove_outer_marks(path(), nullptr));
   if (testing::Test::HasFailure() || std::uncaught_exceptions() > 0 ||
       std::getenv("WHARF_SHOW_LOGS") != nullptr)
     std::cerr << "The log of " << name_ << ":\n" << file_text(directory_.file("log"));

@@ -413,6 +413,17 @@ TEST_F(OneHistory, ALaggingStandbysEmptiedFolderTakesNoCommitAndAnEmptyFileThere
   b_.await_status(0, "following");
 }
 
+TEST_F(OneHistory, ALaggingHostsFolderFromBeforeInitTakesNoCommitAndFoundsNoCluster) {
+  take_image();
+  a_.expect_command({"init", "--lagging", "--key-out", key_}, 0, "");
+  start_all("following");
+  a_.stop();
+  put_back_image();
+  EXPECT_EQ(error_of_a_write(a_), Errc::incompatible);
+  EXPECT_THAT(a_.command({"init", "--lagging"}).output, HasSubstr("holds files that are no part of that"));
+  EXPECT_THAT(a_.run_relay().output, HasSubstr("holds files that are no part of that"));
+}
+
 TEST_F(OneHistory, APrimaryThatIsPromotedAgainOutranksTheHostThatHadReplacedIt) {
   a_.expect_command({"init", "--lagging", "--key-out", key_}, 0, "");
   start_all("following");

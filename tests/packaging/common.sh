@@ -4,7 +4,8 @@ set -euo pipefail
 source_folder=$1
 export build_folder=$2
 work=$(mktemp -d)
-trap 'rm -rf "$work"' EXIT
+remove_marks=$(realpath "$(dirname "${BASH_SOURCE[0]}")/../support/remove-marks.sh")
+trap 'rm -rf "$work"; "$remove_marks" "$work"' EXIT
 cd "$work"
 cp -r "$source_folder/examples" .
 

@@ -38,6 +38,10 @@ def succeeds(*words: object) -> bool:
 
 @unittest.skipUnless(RELAY.exists(), "wharf-relay is not built")
 class Hosts(Case):
+    def setUp(self) -> None:
+        super().setUp()
+        self.addCleanup(subprocess.run, [Path(__file__).parents[1] / "support/remove-marks.sh", self.folder])
+
     def start_relay(self, *words: object) -> subprocess.Popen[bytes]:
         relay = subprocess.Popen([RELAY, *map(str, words)], env=ON_SYSTEM_SQLITE)
         self.addCleanup(relay.wait)

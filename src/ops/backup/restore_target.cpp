@@ -7,6 +7,7 @@
 #include "checkpoint/headroom.h"
 #include "files/file_match.h"
 #include "files/log_file.h"
+#include "files/quorum_file.h"
 #include "files/side_files.h"
 #include "files/side_names.h"
 #include "history/session_start.h"
@@ -112,6 +113,7 @@ RestoreTarget::RestoreTarget(const std::filesystem::path& target, const RestoreO
       keep_rights_(options.keep_rights),
       meter_(path_, {0, options.on_progress}),
       old_(File::open(path_, Access::write)) {
+  check_may_restore_to(path_, sources_);
   if (!old_) return;
   placed_ = platform::how_placed(target, *old_);
   lock_out_others(*old_);  // to fail early

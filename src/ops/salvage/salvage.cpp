@@ -13,6 +13,7 @@
 #include "base/record_tables.h"
 #include "base/scope_exit.h"
 #include "files/pending_file.h"
+#include "files/quorum_file.h"
 #include "files/side_files.h"
 #include "handle/handle.h"
 #include "handle/standby.h"
@@ -406,6 +407,7 @@ class Salvage {
 };
 
 void check_absent(const platform::Path& path) {
+  check_may_restore_to(path, {});
   for (const char* suffix : {"", "-commits"}) {
     if (!File::open(path + suffix, Access::read)) continue;
     fail(Errc::invalid_argument, path + suffix, "exists already; salvage to a new name");

@@ -61,13 +61,13 @@ std::optional<std::vector<char>> list_bytes_of(int file) {
   }
 }
 
-// For a directory, the right to enter stands for both reading and writing.
-Rights rights_of(int file) {
+// For a directory, the rights that are `needed` stand for both reading and writing.
+Rights rights_of(int file, uint32_t needed = ACL_EXECUTE) {
   struct statx status {};
   statx(file, "", AT_EMPTY_PATH, STATX_UID | STATX_GID | STATX_TYPE | STATX_MODE | STATX_NLINK, &status);
   const auto of = [&](uint32_t bits) -> uint16_t {
     if (!S_ISDIR(status.stx_mode)) return bits & read_write;
-    return (bits & ACL_EXECUTE) != 0 ? read_write : 0;
+    return (bits & needed) == needed ? read_write : 0;
   };
   const std::optional<std::vector<char>> found = list_bytes_of(file);
   const std::vector<char> bytes = found.value_or(std::vector<char>());
@@ -95,7 +95,9 @@ Rights least_rights_of(int file) {
 
 // A list that names nobody becomes a plain mode, and replaces any that the file inherited.
 bool write_list(int file, AccessList list) {
-  if (list.size() > 3) list[{ACL_MASK, no_id}] = read_write;
+  uint16_t mask = ACL_READ;  // with none, the kernel would pass over the list
+  for (const auto& [who, rights] : list) mask |= who == the_owner || who == others ? 0 : rights;
+  if (list.size() > 3) list[{ACL_MASK, no_id}] = mask;
   const posix_acl_xattr_header header{POSIX_ACL_XATTR_VERSION};
   std::vector<char> bytes(bytes_of(header).begin(), bytes_of(header).end());
   for (const auto& [who, rights] : list) {
@@ -362,7 +364,60 @@ bool shuts_out(const Rights& model, uint32_t uid) {
       list, [](const auto& entry) { return entry.first.first != ACL_USER && entry.second == read_write; });
 }
 
+// The entry that applies to them, if they are in no other group.
+Who entry_for(const Maker& maker, const AccessList& list_by_id) {
+  if (maker.user && list_by_id.contains({ACL_USER, *maker.user})) return {ACL_USER, *maker.user};
+  if (maker.group && list_by_id.contains({ACL_GROUP, *maker.group})) return {ACL_GROUP, *maker.group};
+  return others;
+}
+
+// What decides who may change a database: its file's rights, and its folder's unless only owners may replace files there.
+std::vector<Rights> rights_to_change(std::optional<int> main, int folder) {
+  std::vector<Rights> all{rights_of(folder, ACL_WRITE | ACL_EXECUTE)};
+  if ((all[0].mode & S_ISVTX) != 0) all[0].list = {{the_owner, read_write}, {the_group, 0}, {others, 0}};
+  if (main) all.push_back(rights_of(*main));
+  return all;
+}
+
 }  // namespace
+
+// Whoever was given the right by name may be in any group that the way demands. One who has it as anybody has must show that group.
+bool could_change(const Maker& maker, std::optional<int> main, int folder, std::span<const int> directories) {
+  return std::ranges::any_of(rights_to_change(main, folder), [&](const Rights& rights) {
+    if (maker.user == rights.uid) return true;
+    const AccessList granted = by_id(rights);
+    const Who as = entry_for(maker, granted);
+    const auto lets_in = [&](int directory) {
+      const AccessList list = by_id(rights_of(directory));
+      const Who own = entry_for(maker, list);
+      return std::ranges::any_of(list, [&](const auto& entry) {
+        const bool may_apply = as != others && own.first != ACL_USER && entry.first.first == ACL_GROUP;
+        return entry.second != 0 && (entry.first == own || may_apply);
+      });
+    };
+    return (granted.at(as) & ACL_WRITE) != 0 && std::ranges::all_of(directories, lets_in);
+  });
+}
+
+void copy_rights_with_proof(int main, int folder, std::span<const int> directories, int file,
+                            Access for_others) {
+  Rights wanted = certain_rights_of(main);
+  for (const int directory : directories) narrow(wanted, certain_rights_of(directory));
+  const auto find_proof = [&] {
+    for (const Rights& rights : rights_to_change(main, folder)) {
+      for (const auto& [who, allowed] : by_id(rights)) {
+        if (who.first == ACL_GROUP && (allowed & ACL_WRITE) != 0 && !may_be_unmapped_group(who.second) &&
+            (geteuid() == 0 || is_our_group(who.second)))
+          return who.second;
+      }
+    }
+    return wanted.gid;
+  };
+  Rights regrouped = wanted;
+  regrouped.gid = find_proof();
+  if (regrouped.gid != wanted.gid) regrouped.list = list_for(wanted, regrouped);
+  take_rights(regrouped, file, for_others == Access::read ? S_IWGRP | S_IWOTH : 0, Chown::if_permitted);
+}
 
 void copy_rights(int model, int file) {
   if (!seems_to_have_rights_of(model, file))

@@ -20,6 +20,19 @@ void copy_rights_to_successor(int model, int file);
 void copy_rights_to_output(std::span<const int> sources, std::span<const int> directories, int file,
                            std::optional<int> replaced, GivenTo owner);
 
+// Gives a file the rights of the `main` file in `folder`, less what the `directories` deny. Its group is one through which this
+// user may change that database, if there is any. With Access::read, only its owner may write it.
+void copy_rights_with_proof(int main, int folder, std::span<const int> directories, int file,
+                            Access for_others);
+
+// What a file shows of who made it. Either may be unknown.
+struct Maker {
+  std::optional<uint32_t> user{};
+  std::optional<uint32_t> group{};
+};
+// Whether they could write or replace the `main` file in `folder`, to which they must come through the `directories`.
+bool could_change(const Maker& maker, std::optional<int> main, int folder, std::span<const int> directories);
+
 // Whether `owner`, that of a link in `directory`, may stand for a user whom our namespace does not map.
 bool may_be_unmapped(uint32_t owner, int directory);
 

@@ -100,8 +100,6 @@ class ClusterDirector {
     if (!cluster_.by_quorum) return;
     cluster_.files_before_quorum = copy_files(world_, first.folder);
     engine.join_quorum(cluster_.database_id);
-    // As after a passing error in the usual place.
-    if (world_.plan.seed % 5 == 0) replace_files(world_, "/var/tmp/", copy_files(world_, "/var/lib/wharf/"));
     cluster_.network.edit_record([&, last = engine.last()](cluster::Record& record) {
       record = cluster::Record::found(host_names[0], host_names[0], last);
       for (const cluster::Name& name : std::span(host_names).subspan(1)) record.add(name, name);

@@ -1,0 +1,123 @@
+#include "files/cluster_mark.h"
+
+#include <algorithm>
+#include <climits>
+#include <iomanip>
+
+#include "platform/process.h"
+#include "platform/trust.h"
+
+namespace wharf {
+namespace {
+
+using platform::Access;
+using platform::File;
+using platform::Path;
+using platform::Trust;
+
+constexpr int random_digits = 8;
+
+void remove_durably(const Path& path) {
+  const std::optional<File> file = File::open_found(path, Access::read);
+  if (!platform::remove_if_permitted(path)) fail(Errc::read_only, path, "cannot be removed");
+  if (file) file->sync_directory(path);
+}
+
+}  // namespace
+
+// Another file of a believed user's may have been linked or moved there, but would not hold the path.
+std::optional<ClusterMark::Found> ClusterMark::look_at(const Path& path) const {
+  const Trust trust = platform::trust_in(path, main_);
+  if (trust <= Trust::none) return std::nullopt;
+  Found found{.path = path, .is_doubtful = trust == Trust::doubtful};
+  const std::optional<File> file = File::open_found(path, Access::read);
+  if (!file) return platform::owner_if_unreadable(path) ? std::optional(found) : std::nullopt;
+  std::string bytes(sizeof found.number + PATH_MAX, '\0');
+  const size_t size = file->read(0, bytes);
+  found.number = load<uint64_t>(bytes.data());
+  bytes.resize(size);
+  const bool is_of_0_8 =
+      size == sizeof found.number && path == place_ && path.text() != concat(shared_directory, path.name());
+  if (!is_of_0_8 && !bytes.ends_with(way_) && platform::is_in_sticky_directory(path)) return std::nullopt;
+  return found;
+}
+
+std::vector<Path> ClusterMark::other_names() const {
+  std::vector<Path> paths;
+  if (!platform::is_in_sticky_directory(place_)) return paths;
+  unrecorded(
+      "a mark gets no other name where it could not be found",
+      [&] { paths = platform::neighbours_of(place_); }, Errc::io);
+  const std::string prefix = concat(place_.name(), ".");
+  std::erase_if(paths, [&](const Path& path) {
+    return !path.name().starts_with(prefix) || path.name().size() != prefix.size() + random_digits;
+  });
+  return paths;
+}
+
+// A writer that died may have left two.
+std::optional<ClusterMark::Found> ClusterMark::find() const {
+  if (!platform::size_of(place_) && !platform::owner_at(place_)) return std::nullopt;
+  std::optional<Found> found = look_at(place_);
+  if (found) return found;
+  for (const Path& path : other_names()) {
+    const std::optional<Found> other = look_at(path);
+    if (other && !other->is_doubtful && (!found || found->number < other->number)) found = other;
+  }
+  return found;
+}
+
+std::optional<uint64_t> ClusterMark::read() const {
+  const std::optional<Found> found = find();
+  return found ? std::optional(found->number) : std::nullopt;
+}
+
+File ClusterMark::create_aside() const {
+  const Path path = platform::is_in_sticky_directory(place_)
+                        ? place_ + concat(".", std::hex, std::setfill('0'), std::setw(random_digits),
+                                          static_cast<uint32_t>(platform::random_u64()))
+                        : place_ + "-new";
+  platform::remove_file(path);  // or else the creation fails
+  std::optional<File> file = File::create_for(place_, path, {});
+  if (!file) fail(Errc::io, path, "cannot be created; move away whatever has that name");
+  return std::move(*file);
+}
+
+void ClusterMark::write(const File* main, uint64_t number) const {
+  const auto give_rights = [&](const File& file) {
+    if (main != nullptr) platform::give_trusted_rights(file, *main, Access::read);
+  };
+  if (const std::optional<Found> found = find(); found && found->number == number) {
+    if (const std::optional<File> file = File::open_found(found->path, Access::read)) give_rights(*file);
+    return;
+  }
+  const File made = create_aside();
+  bool is_whole = false;
+  try {
+    give_rights(made);
+    made.write(0, std::string(bytes_of(number).begin(), bytes_of(number).end()) + main_.text());
+    made.sync();
+    is_whole = true;
+    platform::rename_file(made.path(), place_);
+  } catch (const Error&) {
+    const bool is_found_aside = is_whole && platform::owner_at(place_) && !look_at(place_) &&
+                                std::ranges::count(other_names(), made.path()) == 1;
+    if (!is_found_aside) {
+      platform::remove_file(made.path());
+      throw;
+    }
+  }
+  for (const Path& path : other_names()) {
+    if (path != made.path() && platform::trust_in(path, main_) > Trust::none) platform::remove_file(path);
+  }
+  made.sync_directory(place_);
+}
+
+void ClusterMark::remove() const {
+  for (const Path& path : other_names()) {
+    if (look_at(path)) remove_durably(path);
+  }
+  if (look_at(place_)) remove_durably(place_);
+}
+
+}  // namespace wharf
