@@ -229,10 +229,27 @@ Exit status(const Program& program, const Arguments& /*given*/) {
   return success;
 }
 
+// Brings the tables' details up to a later point.
+void advance_details(Database& database, FeedStatus& status, Point point) {
+  Feed feed = database.feed(status.last);
+  for (const FeedCommit* commit; (commit = feed.next()) != nullptr && commit->point.number <= point.number;) {
+    for (const RowChange& change : *commit) {
+      if (change.kind != RowChange::Kind::set_detail) break;  // such a commit has nothing else
+      if (change.all_tables) {
+        status.other_tables = change.detail;
+      } else {
+        std::erase_if(status.tables, [&](const FedTable& table) { return table.name == change.table; });
+        status.tables.push_back({std::string(change.table), change.detail});
+      }
+    }
+  }
+}
+
 // Returns the snapshot's point.
 Point print_snapshot(const Program& program, Database& database, const Arguments& given) {
-  const FeedStatus feed = status_of_feed(program, database);
+  FeedStatus feed = status_of_feed(program, database);
   Snapshot snapshot = database.snapshot();
+  advance_details(database, feed, snapshot.point());
   ChangeLines lines(database, given.decodes);
   lines.begin_commit(snapshot.point(), nullptr);
   for (const std::string& name : snapshot.table_names()) {
@@ -251,10 +268,35 @@ Point print_snapshot(const Program& program, Database& database, const Arguments
   return snapshot.point();
 }
 
+// Tells which of the commits, in order, were made before a time. Their dates alone do not, since a clock may have been stepped.
+class Boundary {
+ public:
+  Boundary(Database& database, FeedTime time) : database_(database), time_(time) {}
+
+  bool has_before_it(const FeedCommit& commit) {
+    if (!is_passed_ && commit.point.number > last_before_) {
+      try {
+        last_before_ = feed_point_before(database_, time_).number;
+      } catch (const Error& error) {
+        if (error.code() != Errc::feed_expired || commit.point.number <= feed_status(database_).start.number)
+          throw;
+      }
+      is_passed_ = commit.point.number > last_before_;
+    }
+    return !is_passed_;
+  }
+
+ private:
+  Database& database_;
+  FeedTime time_;
+  uint64_t last_before_ = 0;  // as far as the feed had got
+  bool is_passed_ = false;
+};
+
 Exit read(const Program& program, const Arguments& given) {
   const std::optional<Point> after = given.after ? std::optional(parse_point(*given.after)) : std::nullopt;
   const std::optional<FeedTime> since = given.since ? std::optional(parse_time(*given.since)) : std::nullopt;
-  const FeedTime until = given.until ? parse_time(*given.until) : FeedTime::max();
+  const std::optional<FeedTime> until = given.until ? std::optional(parse_time(*given.until)) : std::nullopt;
   Database database = program.open(given.follow ? Use::follow : Use::read);
   Feed feed = database.feed(after            ? *after
                             : since          ? feed_point_before(database, *since)
@@ -264,14 +306,18 @@ Exit read(const Program& program, const Arguments& given) {
   // Without --follow it ends, however fast others commit.
   const uint64_t last = given.follow ? UINT64_MAX : database.snapshot().point().number;
   ChangeLines lines(database, given.decodes);
+  std::optional<Boundary> begin, end;
+  if (since) begin.emplace(database, *since);
+  if (until) end.emplace(database, *until);
   for (uint64_t count = 0; count < given.limit;) {
     const FeedCommit* commit = feed.next();
     if (commit == nullptr && given.follow) {
       flush_out();
       commit = feed.next(no_timeout);
     }
-    if (commit == nullptr || commit->point.number > last || commit->time >= until) break;
-    if (given.label.value_or(commit->label) != commit->label || commit->time < since) continue;
+    if (commit == nullptr || commit->point.number > last || (end && !end->has_before_it(*commit))) break;
+    if ((begin && begin->has_before_it(*commit)) || given.label.value_or(commit->label) != commit->label)
+      continue;
     lines.begin_commit(commit->point, commit);
     for (const RowChange& change : *commit) {
       check_not_stopped();

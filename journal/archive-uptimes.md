@@ -74,6 +74,20 @@ Commits that an earlier release adds to a volume with notes count as made under 
 `keep_age` went by dates too, so a clock that leapt a month ahead emptied the feed. A volume that is old by its date now has the leap taken off: the present setting less the first that this boot noted from the volume's end on.
 Time between boots still goes by the dates. Counting none of it, as the archive's odometer does, would keep erased rows for many days on a host that is seldom up.
 
+### Ages in the feed
+
+In 0.9 the feed keeps a boot's settings, and [ages by uptimes](bugs/feed-aged-by-dates.md). The hard part is the time between two boots: a clock that is a month ahead and a month with the host down leave the same readings.
+
+| the time between boots | verdict |
+|---|---|
+| counts by the dates, as in 0.8 | One boot with a wrong clock loses changes for good |
+| counts up to a share of the period, or all but the longest gap counts | Two wrong boots still expire early |
+| never counts, as in the archive | Never early. But a host that makes one commit in each boot, or has no `/proc`, would keep erased rows until the feed is full |
+| never counts, but the dates are believed once 16 boots in a row agree | Chosen. It is early only if the clock was wrong throughout a commit's boot, or throughout all 16 |
+
+A new boot's uptime counts from its first reading, since after a failover the new primary has been up for months.
+The readings are rows of their own, because release 0.8 refuses a note of any other length and would misread a note with no commit.
+
 ## Verification
 
 `archive verify` listed again for as long as objects were going, so beside steady pruning it outwaited real damage and exited with 0. It now takes a hold under which a pruning removes nothing. One who may not write a hold gets an error after 16 listings.

@@ -3,6 +3,7 @@
 #include <array>
 
 #include "base/hooks.h"
+#include "feed/ages.h"
 #include "tree/hidden.h"
 #include "tree/leaks.h"
 #include "tree/right_edge.h"
@@ -36,10 +37,12 @@ uint64_t disk_bytes(const PageReader& pages, uint64_t key_bytes, uint64_t value_
          pages.page_bytes() / std::max<uint64_t>(rows_per_leaf, 1);
 }
 
-Volume add_volume(PageEditor& pages, const FeedMark& after, const ClockNote& clock) {
+Volume add_volume(PageEditor& pages, const FeedMark& after, const ClockNote& clock,
+                  std::span<const Reading> carried) {
   const Volume volume{after, tree::create_tree(pages), tree::create_tree(pages)};
   tree::put_volume(pages, volume);
   if (clock.clock.uptime.boot != 0) put_clock_note(pages, volume, clock);
+  for (const Reading& reading : carried) put_reading(pages, volume, reading.commit, reading);
   return volume;
 }
 
@@ -49,38 +52,12 @@ void discard_volume(PageEditor& pages, const Volume& volume) {
   for (const PageId root : {volume.commits, volume.pieces}) tree::discard_tree(pages, root);
 }
 
-// How far the clock has been set ahead in this boot since that commit, which the first of the volumes has.
-uint64_t leap_since(PageReader& pages, std::span<const Volume> volumes, CommitNumber commit,
-                    const ClockReading& now) {
-  ClockNote note = find_clock_note(pages, volumes.front(), commit);
-  for (const Volume& volume : volumes) {
-    if (note.clock.uptime.boot == now.uptime.boot || volume.pieces == 0) break;
-    for (const ClockNote& later : list_clock_notes(pages, volume)) {
-      if (later.commit > commit && note.clock.uptime.boot != now.uptime.boot) note = later;
-    }
-  }
-  if (note.clock.uptime.boot != now.uptime.boot || note.covers(now)) return 0;
-  return now.setting() > note.clock.setting() ? now.setting() - note.clock.setting() : 0;
-}
-
-// Of the first of at least two volumes.
-bool is_too_old(PageReader& pages, std::span<const Volume> volumes, const Settings& settings,
-                const ClockReading& now) {
-  const FeedMark& last = volumes[1].after;
-  if (now.time <= last.time || now.time - last.time <= settings.keep_milliseconds) return false;
-  uint64_t leap = 0;
-  unrecorded(
-      "damage must not hold up expiry, and a check reports it",
-      [&] { leap = leap_since(pages, volumes, last.number, now); }, Errc::corrupt, Errc::io);
-  return now.time - last.time - settings.keep_milliseconds > leap;
-}
-
 // How many of the oldest volumes must go, if the feed is to grow to `bytes`. The newest is never among them.
-size_t count_expired(PageReader& pages, std::span<const Volume> volumes, const Settings& settings,
-                     uint64_t bytes, const ClockReading& now) {
+size_t count_expired(std::span<const Volume> volumes, const Settings& settings, uint64_t bytes,
+                     CommitNumber last_too_old) {
   size_t count = volumes.size() - 1;
   while (count > 0 && bytes - volumes[count - 1].after.bytes <= settings.keep_bytes &&
-         !is_too_old(pages, volumes.subspan(count - 1), settings, now))
+         volumes[count].after.number > last_too_old)
     --count;
   return count;
 }
@@ -89,24 +66,37 @@ CommitNumber last_past_limits(PageReader& pages, const ClockReading& now) {
   std::vector<Volume> volumes = tree::list_volumes(pages);
   if (volumes.empty()) return 0;
   const FeedMark last = last_mark(pages, volumes.back());
+  const Settings settings = Settings::read(pages);
+  const CommitNumber last_too_old = last_older_than(pages, volumes, settings.keep_milliseconds, now);
   if (last.number != volumes.back().after.number) volumes.push_back({last});
-  const size_t count = count_expired(pages, volumes, Settings::read(pages), last.bytes, now);
+  const size_t count = count_expired(volumes, settings, last.bytes, last_too_old);
   return count == 0 ? 0 : volumes[count].after.number;
 }
 
 // It makes room for all that the new volume may get, so the feed stays within its size without a look at each commit.
 Volume turn_volume(PageEditor& pages, const FeedStore& feed_store, const FeedMark& last,
                    uint64_t coming_bytes, const ClockReading& now) {
-  const Volume newest = last.number == feed_store.newest.after.number
-                            ? feed_store.newest
-                            : add_volume(pages, last, feed_store.clock);
+  const Volume newest =
+      last.number == feed_store.newest.after.number
+          ? feed_store.newest
+          : add_volume(pages, last, feed_store.clock, readings_to_carry(pages, feed_store.newest));
   const std::vector<Volume> volumes = tree::list_volumes(pages);
   const uint64_t bytes =
       last.bytes + std::max(coming_bytes, feed_store.settings.keep_bytes / volumes_per_limit);
+  const CommitNumber last_too_old =
+      last_older_than(pages, volumes, feed_store.settings.keep_milliseconds, now);
   for (const Volume& volume :
-       std::span(volumes).first(count_expired(pages, volumes, feed_store.settings, bytes, now)))
+       std::span(volumes).first(count_expired(volumes, feed_store.settings, bytes, last_too_old)))
     discard_volume(pages, volume);
   return newest;
+}
+
+// With no commit in this boot, a chore must note from when its uptime counts.
+std::optional<CommitNumber> reading_to_store(PageReader& pages, const ClockReading& now) {
+  const std::vector<Volume> volumes = tree::list_volumes(pages);
+  if (volumes.empty() || last_mark(pages, volumes.back()).number == volumes.front().after.number)
+    return std::nullopt;
+  return missing_reading(pages, volumes.back(), now.uptime.boot);
 }
 
 void append_row(tree::RightEdge& edge, const FeedMark& mark, size_t pieces, Bytes label, Bytes events) {
@@ -186,9 +176,17 @@ void append(PageEditor& pages, const FeedStore& feed_store, const Signature& sig
   const FeedMark mark{signature.point.number, signature.point.epoch, std::max(clock.time, last.time),
                       last.bytes + bytes};
 
+  // After the clock was set back the dates stand still, so the uptime turns the volumes.
+  const uint64_t volume_milliseconds = feed_store.settings.keep_milliseconds / volumes_per_limit;
+  const bool is_time_hidden = mark.time >= clock.time + clock_step_min;
+  const Uptime noted = feed_store.clock.clock.uptime;
+  const bool is_note_old =
+      is_time_hidden && (noted.boot != clock.uptime.boot ||
+                         clock.uptime.milliseconds - noted.milliseconds > volume_milliseconds);
+
   Volume volume = feed_store.newest;
   if (mark.bytes - volume.after.bytes > feed_store.settings.keep_bytes / volumes_per_limit ||
-      mark.time - volume.after.time > feed_store.settings.keep_milliseconds / volumes_per_limit ||
+      mark.time - volume.after.time > volume_milliseconds || is_note_old ||
       sometimes("feed.turns_volume_early")) {
     volume = turn_volume(pages, feed_store, last, bytes, clock);
     edge.emplace(pages, volume.commits);
@@ -196,19 +194,24 @@ void append(PageEditor& pages, const FeedStore& feed_store, const Signature& sig
   const size_t pieces = rest.before.size() + (rest.events.empty() ? 0 : 1) + rest.after.size();
   append_row(*edge, mark, pieces, signature.label, in_row);
   if (pieces != 0) add_pieces(pages, volume, mark.number, rest);
-  if (feed_store.clock.covers(clock)) return;
-  reached("feed.noted_clock");
-  put_clock_note(pages, volume, {mark.number, clock, mark.time});
+  if (is_note_old || !feed_store.clock.covers(clock)) {
+    reached("feed.noted_clock");
+    put_clock_note(pages, volume, {mark.number, clock, mark.time});
+  } else if (is_time_hidden) {
+    put_reading(pages, volume, feed_store.clock.commit, {mark.number, clock});
+  }
 }
 
 void start_after(PageEditor& pages, const Signature& signature) {
   const std::vector<Volume> volumes = tree::list_volumes(pages);
   const FeedMark last = volumes.empty() ? FeedMark{} : last_mark(pages, volumes.back());
+  const std::vector<Reading> carried =
+      volumes.empty() ? std::vector<Reading>() : readings_to_carry(pages, volumes.back());
   for (const Volume& volume : volumes) discard_volume(pages, volume);
   const ClockReading clock = read_clock(signature.clock.uptime.boot);
   const FeedMark mark{signature.point.number, signature.point.epoch, std::max(clock.time, last.time),
                       last.bytes};
-  add_volume(pages, mark, {mark.number, clock, mark.time});
+  add_volume(pages, mark, {mark.number, clock, mark.time}, carried);
 }
 
 // Volumes that cannot be listed are let go of, since this is the cure for a damaged feed.
@@ -229,7 +232,7 @@ void remove(PageEditor& pages, const std::function<void(PageId root)>& discard) 
 }
 
 bool needs_trimming(PageReader& pages, const ClockReading& now) {
-  return last_past_limits(pages, now) != 0;
+  return last_past_limits(pages, now) != 0 || reading_to_store(pages, now);
 }
 
 CommitNumber last_to_expire(PageReader& pages, const ClockReading& now) {
@@ -239,9 +242,12 @@ CommitNumber last_to_expire(PageReader& pages, const ClockReading& now) {
 }
 
 void trim(PageEditor& pages, const ClockReading& now) {
-  if (!needs_trimming(pages, now)) return;
-  const FeedStore feed_store = FeedStore::read(pages);
-  turn_volume(pages, feed_store, last_mark(pages, feed_store.newest), 0, now);
+  if (last_past_limits(pages, now) != 0) {
+    const FeedStore feed_store = FeedStore::read(pages);
+    turn_volume(pages, feed_store, last_mark(pages, feed_store.newest), 0, now);
+  }
+  if (const std::optional<CommitNumber> number = reading_to_store(pages, now))
+    put_reading(pages, FeedStore::read(pages).newest, *number, {*number, now});
 }
 
 // The rows that a volume has up to its own mark are out of sight. Only the oldest can have any.
@@ -258,9 +264,10 @@ bool expire_through(PageEditor& pages, CommitNumber number) {
     unrecorded(
         "expiring is a cure for damage, and a time with no note is refused",
         [&] { clock = find_clock_note(pages, kept); }, Errc::corrupt);
+    const std::vector<Reading> carried = readings_to_carry(pages, kept);
     is_all ? discard_volume(pages, kept) : tree::remove_volume(pages, kept);
     kept.after = mark;
-    is_all ? void(add_volume(pages, mark, clock)) : tree::put_volume(pages, kept);
+    is_all ? void(add_volume(pages, mark, clock, carried)) : tree::put_volume(pages, kept);
     return is_all;
   }
   const std::string end = commit_key(kept.after.number + 1);

@@ -7,19 +7,12 @@
 namespace wharf {
 namespace {
 
-// No clock that showed an earlier date than 2020 was right.
-constexpr int64_t right_setting_min = 1'577'836'800'000;
-
 // Both stop at 0.
 RecordTime date_at(uint64_t uptime, int64_t setting) {
   return std::max<int64_t>(static_cast<int64_t>(uptime + static_cast<uint64_t>(setting)), 0);
 }
 uint64_t uptime_at(RecordTime time, int64_t setting) {
   return std::max<int64_t>(static_cast<int64_t>(time - static_cast<uint64_t>(setting)), 0);
-}
-
-bool may_be_right(int64_t setting, RecordTime time) {
-  return setting >= right_setting_min || time < right_setting_min;
 }
 
 }  // namespace

@@ -13,6 +13,13 @@
 
 namespace wharf {
 
+// No clock that showed an earlier date than 2020 was right.
+inline constexpr int64_t right_setting_min = 1'577'836'800'000;
+
+constexpr bool may_be_right(int64_t setting, RecordTime time) {
+  return setting >= right_setting_min || time < right_setting_min;
+}
+
 // Whether one of the settings is less than a step away from that one.
 bool is_among(std::span<const int64_t> settings, int64_t setting);
 

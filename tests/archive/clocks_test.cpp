@@ -12,6 +12,7 @@
 #include "base/scope_exit.h"
 #include "fixture.h"
 #include "formats/points.h"
+#include "formats/times.h"
 #include "wharf/feed.h"
 
 namespace {
@@ -448,6 +449,116 @@ TEST_F(FeedUnderSetClock, AgesByTheUptimeWhenTheClockLeapsAhead) {
     pass(day);
     EXPECT_FALSE(is_kept());
   }
+}
+
+class AgingFeed : public FeedUnderSetClock {
+ protected:
+  AgingFeed() { enable_feed(database(), {}, {.keep_age = 24h}); }
+
+  bool keeps(const std::string& point) {
+    database().checkpoint();
+    return feed_status(database()).start.number < cli::parse_point(point).number;
+  }
+};
+
+TEST_F(AgingFeed, CountsNoStepOfAnEarlierBoot) {
+  restart(3 * day, -2 * day);
+  const std::string young = commit();
+  set_error(0);
+  commit();
+  restart(hour, 0);
+  commit();
+  EXPECT_TRUE(keeps(young));
+}
+
+TEST_F(AgingFeed, AddsUpTheUptimesOfBootsWhoseClocksAreAhead) {
+  const std::string young = commit();
+  for (int boot = 1; boot <= 3; ++boot) {
+    restart(hour, 30 * day * boot);
+    commit();
+    pass(9 * hour);
+    commit();
+    EXPECT_EQ(keeps(young), boot < 3) << boot;
+  }
+}
+
+TEST_F(AgingFeed, CountsTheUptimeOfABootWithNoCommit) {
+  const std::string last = commit();
+  restart(hour, 0);
+  EXPECT_TRUE(keeps(last));
+  pass(23 * hour);
+  EXPECT_TRUE(keeps(last));
+  pass(2 * hour);
+  EXPECT_FALSE(keeps(last));
+}
+
+TEST_F(AgingFeed, BelievesTheDatesOfManyBoots) {
+  const std::string first = commit();
+  for (int boot = 1; boot <= 16; ++boot) {
+    EXPECT_TRUE(keeps(first)) << boot;
+    restart(2 * day, 0);
+    commit();
+  }
+  EXPECT_FALSE(keeps(first));
+}
+
+TEST_F(AgingFeed, KeepsCommitsForJustItsPeriodAfterAnUndoneLeap) {
+  set_error(365 * day);
+  commit();
+  set_error(0);
+  std::vector<std::string> points;
+  for (size_t count = 0; count < 40; ++count) {
+    pass(hour);
+    points.push_back(commit());
+    const uint64_t start = feed_status(database()).start.number;
+    const auto made_ago = [&](size_t hours) { return cli::parse_point(points.at(count - hours)).number; };
+    EXPECT_TRUE(count < 23 || start < made_ago(23)) << count;
+    EXPECT_TRUE(count < 29 || start >= made_ago(29)) << count;
+  }
+  const std::string last = commit();
+  pass(23 * hour);
+  EXPECT_TRUE(keeps(last));
+  pass(2 * hour);
+  EXPECT_FALSE(keeps(last));
+}
+
+TEST_F(AgingFeed, RemembersASettingWhoseCommitsHaveLeft) {
+  for (const bool by_age : {true, false}) {
+    restart(day, 0);
+    const std::string right = commit();
+    set_error(-hour);
+    for (int count = 0; count < (by_age ? 60 : 4); ++count) {
+      pass(hour);
+      commit();
+    }
+    if (!by_age) expire_feed(database(), database().snapshot().point());
+    ASSERT_FALSE(keeps(right));
+    pass(2 * hour);
+    const std::string wanted = commit();
+    const RecordTime time = true_time();
+    commit();
+    EXPECT_THAT(in_feed_at(time), is_refused_with(wanted));
+  }
+}
+
+// The command has the machine's own clock, so this one begins with that.
+TEST_F(FeedUnderSetClock, ReadsUntilATimeByTheSameRule) {
+  const auto until = [&](RecordTime time) {
+    return Words{"feed", "read", path_, "--until", cli::time_text(FeedTime(time * 1ms))};
+  };
+  const std::string first = commit();
+  const RecordTime early = true_time();
+  const std::string next = commit();
+  EXPECT_THAT(expect_command(until(early), 0, first), Not(HasSubstr(next)));
+  EXPECT_EQ(expect_command(until(early - day), 0), "");
+  set_error(hour);
+  commit();
+  set_error(0);
+  const std::string last = commit();
+  const RecordTime late = true_time();
+  commit();
+  expect_command(until(late), 2, "a clock was stepped");
+  expect_command(until(late + day), 0, last);
 }
 
 // Each boot has a commit under a right clock.

@@ -114,6 +114,29 @@ class Feed(DatabaseTest):
         last = json.loads(subprocess.check_output(words).splitlines()[-1])
         self.assertEqual(last["value"], {"id": 1, "x_hex": "q", "x": {"hex": "ff"}})
 
+    def test_the_commands_snapshot_has_a_table_that_was_just_enabled(self):
+        self.db.update(lambda txn: txn.put(self.table, b"k", b"v"))
+        self.db.enable_feed("t")
+        done = threading.Event()
+
+        def change():
+            while not done.is_set():
+                self.db.disable_feed("t")
+                self.db.enable_feed("t")
+                self.db.update(lambda txn: txn.put(self.table, b"k", b"v"))
+
+        changer = threading.Thread(target=change)
+        changer.start()
+        words = [os.environ["WHARF_COMMAND"], "feed", "read", str(self.path), "--snapshot", "-f", "-n", "1"]
+        try:
+            for _ in range(300):
+                first = json.loads(subprocess.check_output(words).splitlines()[0])
+                self.assertIn((first["op"], first.get("detail")),
+                              [("create_table", None), ("set_detail", "values")])
+        finally:
+            done.set()
+            changer.join()
+
     def test_slips_are_refused(self):
         self.db.enable_feed()
         self.assertRaisesRegex(wharf.InvalidArgumentError, "None for all", self.db.disable_feed, [])

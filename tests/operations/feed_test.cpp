@@ -442,6 +442,29 @@ TEST_F(TinyFeed, BackupsLeaveItOutUnlessAsked) {
   }
 }
 
+// With no nonces, those of a later session may be by a release that writes no notes.
+TEST(FeedFiles, ANoteOfRelease08VouchesOnlyForItsOwnSession) {
+  const TempDir dir;
+  const auto commit = [](Database& database) {
+    put_rows(database, "t", {{"k", "v"}});
+    return database.snapshot().point();
+  };
+  {
+    const WithoutNonces as_release_08;
+    Database database = Database::open(dir.file("db"));
+    enable_feed(database);
+    const Point noted = commit(database);
+    EXPECT_EQ(feed_point_before(database, FeedTime::max()), noted);
+    database.close();
+    database = Database::open(dir.file("db"));
+    commit(database);
+    EXPECT_THAT([&] { feed_point_before(database, FeedTime::max()); }, FailsWith(Errc::invalid_argument));
+  }
+  Database database = Database::open(dir.file("db"));
+  const Point last = commit(database);
+  EXPECT_EQ(feed_point_before(database, FeedTime::max()), last);
+}
+
 TEST(FeedFiles, ItOutlastsACrashAndIsFlaggedInTheRoot) {
   const TempDir dir;
   crash_after(dir.file(), tiny_options(), [](Database& database) {

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "api/state.h"
+#include "feed/ages.h"
 #include "log/recorded_clocks.h"
 #include "ops/watch/feed_points.h"
 
@@ -17,13 +18,14 @@ constexpr size_t offered_points_max = 8;
 
 class FeedTimes {
  public:
-  FeedTimes(PageReader& pages, const ClockReading& now)
+  FeedTimes(PageReader& pages, const ClockReading& now, bool is_of_cluster)
       : pages_(pages),
+        now_(now),
+        is_of_cluster_(is_of_cluster),
         volumes_(tree::list_volumes(pages)),
         start_(volumes_.at(0).after),
         last_(feed::last_mark(pages, volumes_.back())) {
     list_stretches();
-    if (!stretches_.empty() && stretches_.back().note.clock.uptime.boot == now.uptime.boot) now_ = now;
   }
 
   Point point_before(RecordTime time) const {
@@ -36,7 +38,8 @@ class FeedTimes {
     if (others && others->empty()) return point_of(before.value());
     fail(Errc::invalid_argument, pages_.path(),
          "its feed cannot tell which commits came before that time, since ",
-         others ? "a clock was stepped" : "a release before 0.8 made them, and recorded no uptimes",
+         others ? "a clock was stepped"
+                : "a release before 0.8 made them, or may have, and recorded no uptimes",
          "; give a point instead. The time may mean",
          offer(before.value_or(start_), others.value_or(std::vector<Uptime>())));
   }
@@ -57,7 +60,21 @@ class FeedTimes {
   ClockNote note_of(const FeedMark& mark) const {
     const auto stretch = std::ranges::lower_bound(stretches_, mark.number, {},
                                                   [](const Stretch& each) { return each.last.number; });
-    return stretch != stretches_.end() && stretch->note.commit <= mark.number ? stretch->note : ClockNote();
+    return stretch != stretches_.end() && stretch->note.commit <= mark.number && is_under(stretch->note, mark)
+               ? stretch->note
+               : ClockNote();
+  }
+
+  // A lone database could go from release 0.8 back to one that writes no notes. That cannot be in the note's own session, or
+  // once there are nonces.
+  bool is_under(const ClockNote& note, const FeedMark& mark) const {
+    const tree::RootRecord root = tree::read_root_record(pages_);
+    if (is_of_cluster_ || mark.number == note.commit ||
+        (root.nonces_from != 0 && mark.number >= root.nonces_from))
+      return true;
+    if (mark.number >= root.epoch_first) return root.epoch_first <= note.commit;
+    const std::optional<tree::Epoch> epoch = tree::find_ended_epoch(pages_, mark.number);
+    return epoch && epoch->first <= note.commit;
   }
 
   // A volume that an earlier release began has no copy of the last note, so that ends there.
@@ -97,7 +114,22 @@ class FeedTimes {
       notes.push_back({note.clock, note.commit, begins_run});
       notes.push_back({note.reading_at(last), last.number});
     }
-    notes.push_back({now_, last_.number});
+    std::map<uint64_t, RecordedClocks::Note> last_notes;  // by their boots
+    for (const RecordedClocks::Note& note : notes)
+      last_notes[note.clock.uptime.boot] = {note.clock, note.commit};
+    // A setting counts though none of these commits was made under it.
+    const auto add_setting = [&](const ClockReading& reading) {
+      const auto found = last_notes.find(reading.uptime.boot);
+      if (found == last_notes.end()) return;
+      RecordedClocks::Note& note = notes.emplace_back(found->second);
+      note.clock.time = note.clock.uptime.milliseconds + reading.setting();
+    };
+    for (const feed::Volume& volume : volumes_) {
+      for (const feed::Reading& reading : feed::list_readings(pages_, volume)) add_setting(reading.clock);
+    }
+    add_setting(now_);
+    if (!stretches_.empty() && stretches_.back().note.clock.uptime.boot == now_.uptime.boot)
+      notes.push_back({now_, last_.number});
     return RecordedClocks(std::move(notes));
   }
 
@@ -153,11 +185,12 @@ class FeedTimes {
   }
 
   PageReader& pages_;
+  const ClockReading now_;
+  const bool is_of_cluster_;
   const std::vector<feed::Volume> volumes_;
   const FeedMark start_;
   const FeedMark last_;
   std::vector<Stretch> stretches_;  // in order
-  ClockReading now_;  // if the last commit was made in this boot, whose clock may have been set since
 };
 
 }  // namespace
@@ -168,8 +201,10 @@ Point feed_point_before(Database& database, FeedTime time) {
   const txn::Engine::WorkspacePtr snapshot = ops::look_at_feeds_ends(engine);
   PageReader& pages = snapshot->lane();
   if (!feed::is_enabled(pages)) ops::fail_no_feed(pages.path());
-  const uint64_t shared_boot = engine.handle().log().region()->node.boot.load();  // a reader may not set it
-  return ops::FeedTimes(pages, read_clock(shared_boot != 0 ? shared_boot : identify_boot()))
+  const Region& region = engine.handle().log().region();
+  const uint64_t shared_boot = region->node.boot.load();  // a reader may not set it
+  return ops::FeedTimes(pages, read_clock(shared_boot != 0 ? shared_boot : identify_boot()),
+                        is_of_cluster(region))
       .point_before(std::clamp<int64_t>(time.time_since_epoch().count(), 0, record_time_max));
 }
 
