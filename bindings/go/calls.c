@@ -38,19 +38,39 @@ wharf_status wharf_go_stats(wharf_db* db, uintptr_t fields) {
   return wharf_stats(db, visit, (void*)fields);
 }
 
-static const wharf_bytes* end_of(const wharf_go_range* range) {
-  return range->has_end ? &range->end : NULL;
+static wharf_bytes bytes_of(wharf_go_bytes lent) {
+  return (wharf_bytes){lent.data, lent.size};
+}
+
+wharf_status wharf_go_get(wharf_txn* txn, wharf_table table, wharf_go_bytes key, wharf_bytes* value) {
+  return wharf_get(txn, table, bytes_of(key), value);
+}
+
+wharf_status wharf_go_put(wharf_txn* txn, wharf_table table, wharf_go_bytes key, wharf_go_bytes value) {
+  return wharf_put(txn, table, bytes_of(key), bytes_of(value));
+}
+
+wharf_status wharf_go_erase(wharf_txn* txn, wharf_table table, wharf_go_bytes key) {
+  return wharf_erase(txn, table, bytes_of(key));
+}
+
+wharf_status wharf_go_add(wharf_txn* txn, wharf_table table, wharf_go_bytes key, int64_t amount) {
+  return wharf_add(txn, table, bytes_of(key), amount);
 }
 
 wharf_status wharf_go_scan(wharf_txn* txn, wharf_table table, wharf_go_range range, wharf_cursor** cursor) {
-  return wharf_scan(txn, table, &range.begin, end_of(&range), cursor);
+  const wharf_bytes begin = bytes_of(range.begin), end = bytes_of(range.end);
+  return wharf_scan(txn, table, &begin, range.has_end ? &end : NULL, cursor);
 }
 
 wharf_status wharf_go_erase_range(wharf_txn* txn, wharf_table table, wharf_go_range range) {
-  return wharf_erase_range(txn, table, &range.begin, end_of(&range));
+  const wharf_bytes begin = bytes_of(range.begin), end = bytes_of(range.end);
+  return wharf_erase_range(txn, table, &begin, range.has_end ? &end : NULL);
 }
 
 wharf_status wharf_go_wait_for_change(wharf_db* db, wharf_table table, wharf_go_range range,
                                       wharf_position* position) {
-  return wharf_wait_for_change(db, table, &range.begin, end_of(&range), WHARF_NO_TIMEOUT, position, NULL);
+  const wharf_bytes begin = bytes_of(range.begin), end = bytes_of(range.end);
+  return wharf_wait_for_change(db, table, &begin, range.has_end ? &end : NULL, WHARF_NO_TIMEOUT, position,
+                               NULL);
 }

@@ -30,11 +30,16 @@ func call(work func() C.wharf_status) error {
 	return err
 }
 
-// callUntil makes a call whose waits end once stop gives an error.
+// callUntil is callHeeding, unless stop gives an error already.
 func callUntil(stop func() error, work func() C.wharf_status) error {
 	if cause := stop(); cause != nil {
 		return interruption(cause)
 	}
+	return callHeeding(stop, work)
+}
+
+// callHeeding makes a call whose waits end once stop gives an error.
+func callHeeding(stop func() error, work func() C.wharf_status) error {
 	handle := cgo.NewHandle(stop)
 	defer handle.Delete()
 	err := call(func() C.wharf_status {
@@ -76,11 +81,11 @@ func withText(text string, work func(*C.char) error) error {
 	return work(lent)
 }
 
-func lend(bytes []byte) C.wharf_bytes {
+func lend(bytes []byte) C.wharf_go_bytes {
 	if len(bytes) == 0 {
-		return C.wharf_bytes{}
+		return C.wharf_go_bytes{}
 	}
-	return C.wharf_bytes{data: unsafe.Pointer(&bytes[0]), size: C.size_t(len(bytes))}
+	return C.wharf_go_bytes{data: (*C.char)(unsafe.Pointer(&bytes[0])), size: C.size_t(len(bytes))}
 }
 
 func view(bytes C.wharf_bytes) []byte {

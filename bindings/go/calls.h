@@ -13,8 +13,18 @@ wharf_status wharf_go_update(wharf_db* db, uintptr_t body, wharf_ticket* ticket)
 wharf_status wharf_go_role(wharf_db* db, uintptr_t fields);
 wharf_status wharf_go_stats(wharf_db* db, uintptr_t fields);
 
+/* Go's bytes. Given a `void*`, cgo would refuse them if the object that they lie in has a pointer anywhere. */
 typedef struct {
-  wharf_bytes begin, end;
+  const char* data;
+  size_t size;
+} wharf_go_bytes;
+wharf_status wharf_go_get(wharf_txn* txn, wharf_table table, wharf_go_bytes key, wharf_bytes* value);
+wharf_status wharf_go_put(wharf_txn* txn, wharf_table table, wharf_go_bytes key, wharf_go_bytes value);
+wharf_status wharf_go_erase(wharf_txn* txn, wharf_table table, wharf_go_bytes key);
+wharf_status wharf_go_add(wharf_txn* txn, wharf_table table, wharf_go_bytes key, int64_t amount);
+
+typedef struct {
+  wharf_go_bytes begin, end;
   int has_end;
 } wharf_go_range;
 wharf_status wharf_go_scan(wharf_txn* txn, wharf_table table, wharf_go_range range, wharf_cursor** cursor);

@@ -121,6 +121,10 @@ func (db *DB) checkOpen() error {
 }
 
 func (db *DB) use(stop func() error, work func() C.wharf_status) error {
+	return db.whileOpen(func() error { return callUntil(stop, work) })
+}
+
+func (db *DB) whileOpen(work func() error) error {
 	db.mutex.Lock()
 	err := db.checkOpen()
 	if err == nil {
@@ -131,7 +135,7 @@ func (db *DB) use(stop func() error, work func() C.wharf_status) error {
 	if err != nil {
 		return err
 	}
-	return callUntil(stop, work)
+	return work()
 }
 
 // await is for the waits that have no timeout.
@@ -153,9 +157,11 @@ func (db *DB) Table(ctx context.Context, name string) (Table, error) {
 	return Table(table), err
 }
 
-// Wait returns once that deferred commit is durable.
+// Wait returns once that deferred commit is durable. A context that ends before then gives ErrOutcomeUnknown.
 func (db *DB) Wait(ctx context.Context, ticket Ticket) error {
-	return db.use(ctx.Err, func() C.wharf_status { return C.wharf_wait(db.handle, C.wharf_ticket(ticket)) })
+	return db.whileOpen(func() error {
+		return callHeeding(ctx.Err, func() C.wharf_status { return C.wharf_wait(db.handle, C.wharf_ticket(ticket)) })
+	})
 }
 
 // WaitForChange returns once those keys may have changed after a position, and gives the position for the next call.

@@ -129,7 +129,7 @@ func (reader *Reader) Get(table Table, key []byte) ([]byte, error) {
 	reader.mutex.Lock()
 	defer reader.mutex.Unlock()
 	found, err := reader.find(func() C.wharf_status {
-		return C.wharf_get(reader.handle, C.wharf_table(table), lend(key), &reader.out.value)
+		return C.wharf_go_get(reader.handle, C.wharf_table(table), lend(key), &reader.out.value)
 	})
 	if !found {
 		return nil, err
@@ -162,12 +162,12 @@ func (reader *Reader) Position() (Position, error) {
 
 // Put stores a value under a key.
 func (txn *Txn) Put(table Table, key, value []byte) error {
-	return txn.call(func() C.wharf_status { return C.wharf_put(txn.handle, C.wharf_table(table), lend(key), lend(value)) })
+	return txn.call(func() C.wharf_status { return C.wharf_go_put(txn.handle, C.wharf_table(table), lend(key), lend(value)) })
 }
 
 // Erase removes a key, if it is there.
 func (txn *Txn) Erase(table Table, key []byte) error {
-	return txn.call(func() C.wharf_status { return C.wharf_erase(txn.handle, C.wharf_table(table), lend(key)) })
+	return txn.call(func() C.wharf_status { return C.wharf_go_erase(txn.handle, C.wharf_table(table), lend(key)) })
 }
 
 // EraseRange removes all those keys.
@@ -178,7 +178,7 @@ func (txn *Txn) EraseRange(table Table, keys Range) error {
 // Add adds to a counter of 8 bytes, little-endian. Adds never conflict with each other.
 func (txn *Txn) Add(table Table, key []byte, amount int64) error {
 	return txn.call(func() C.wharf_status {
-		return C.wharf_add(txn.handle, C.wharf_table(table), lend(key), C.int64_t(amount))
+		return C.wharf_go_add(txn.handle, C.wharf_table(table), lend(key), C.int64_t(amount))
 	})
 }
 

@@ -210,6 +210,39 @@ func TestAContextEndsAWaitAndStopsACommit(t *testing.T) {
 	f.expect(err, wharf.ErrInvalidArgument)
 }
 
+func TestAWaitNeverSaysThatNothingWasCommitted(t *testing.T) {
+	f := open(t)
+	brief, cancel := context.WithCancel(ctx)
+	ticket, err := f.UpdateDeferred(brief, f.put("a"))
+	f.expect(err, nil)
+	cancel()
+	if err := f.Wait(brief, ticket); err != nil {
+		f.expect(err, wharf.ErrOutcomeUnknown)
+	}
+	f.expect(f.Wait(ctx, ticket), nil)
+	f.expect(f.Wait(brief, ticket), nil)
+	f.equal(f.stored(), "a=A ")
+}
+
+func TestBytesMayLieBesideAPointer(t *testing.T) {
+	f := open(t)
+	box := &struct {
+		id   [1]byte
+		name string
+	}{[1]byte{'a'}, strings.ToUpper("aurora")}
+	id := box.id[:]
+	f.expect(f.Update(ctx, func(txn *wharf.Txn) error {
+		f.expect(txn.Add(f.table, id, 1), nil)
+		f.expect(txn.Erase(f.table, id), nil)
+		f.expect(txn.EraseRange(f.table, wharf.Range{End: id}), nil)
+		f.expect(txn.Put(f.table, id, id), nil)
+		f.equal(f.text(txn.Scan(f.table, wharf.Prefix(id))), "a=a ")
+		value, err := txn.Get(f.table, id)
+		f.equal(string(value), "a")
+		return err
+	}), nil)
+}
+
 func TestWhatHasEndedIsRefused(t *testing.T) {
 	f := open(t)
 	var kept *wharf.Txn
