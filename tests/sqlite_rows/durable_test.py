@@ -7,6 +7,7 @@ import sys
 import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import closing
 
 from support import Case, once_inside, replays, rows
 
@@ -72,6 +73,22 @@ class Durable(Case):
                 if begin != "SELECT 1":
                     self.assertIn(answer.result(), [telling, ([(0,)], -1)], (begin, probe))
                 answer.result()
+
+    def test_nor_does_a_blob(self) -> None:
+        def read(begin: str) -> bytes:
+            with closing(sqlite3.connect(self.path, timeout=20, isolation_level=None)) as db:
+                db.execute(begin)
+                with db.blobopen("t", "value", 1, readonly=True) as blob:
+                    return blob.read()
+
+        for begin in BEGINS:
+            self.db.execute("UPDATE t SET value = 'old'")
+            self.order("UPDATE t SET value = 'new'")
+            answer = self.threads.submit(read, begin)
+            if wait([answer], timeout=0.5).done:
+                self.assertEqual(answer.result(), b"old", begin)
+            self.finish()
+            self.assertIn(answer.result(), [b"old", b"new"])
 
     def test_other_rows_and_new_rowids_need_no_wait(self) -> None:
         db = self.connect(timeout=100)

@@ -547,6 +547,114 @@ class Hazards(Accounts):
         self.db.execute("RELEASE outer")
         self.assertEqual((self.balances(), self.db.in_transaction), ([110, 100, 100], False))
 
+    def test_an_inner_savepoint_of_the_same_name_does_not_pass_for_it(self) -> None:
+        self.db.executescript("SAVEPOINT part; SAVEPOINT other; SAVEPOINT part; RELEASE part")
+        self.lose_an_update("SAVEPOINT PART")
+        self.fails(REFUSED, self.db, "COMMIT")
+        for unwinding in "ROLLBACK TO part", "RELEASE part":
+            self.db.execute(unwinding)
+            self.fails(REFUSED, self.db, "DELETE FROM account")
+        self.fails(REFUSED, self.db, "RELEASE part")
+        self.db.execute("ROLLBACK TO part")
+        self.add(self.db, 2, 1)
+        self.db.execute("RELEASE part")
+        self.assertEqual((self.balances(), self.db.in_transaction), ([110, 101, 100], False))
+
+    def test_a_commit_that_failed_does_not_succeed_in_a_replay(self) -> None:
+        self.db.executescript("""PRAGMA foreign_keys = ON;
+                                 CREATE TABLE charge(id REFERENCES account DEFERRABLE INITIALLY DEFERRED)""")
+        for account, (begin, commit) in enumerate([("BEGIN", "COMMIT"), ("SAVEPOINT s", "RELEASE s")], 4):
+            self.db.executescript(f"{begin}; INSERT INTO charge VALUES({account})")
+            self.fails("SQLITE_CONSTRAINT_FOREIGNKEY", self.db, commit)
+            self.rival.execute(mend := f"INSERT OR IGNORE INTO account VALUES({account}, 0)")
+            self.fails(REFUSED, self.db, mend)
+            self.db.rollback()
+            self.assertEqual(rows(self.rival, "SELECT * FROM charge"), [])
+
+    def assert_is_not_replayed(self) -> None:
+        self.add(self.rival, 1, 10)
+        self.fails(REFUSED, self.db, "COMMIT")
+        self.db.rollback()
+
+    def test_nothing_is_replayed_under_other_settings(self) -> None:
+        changes = {"function": lambda: self.db.create_function("abs", 1, lambda _: 0, deterministic=True),
+                   "collation": lambda: self.db.create_collation("rtrim", lambda *_: 0),
+                   "limit": lambda: self.db.setlimit(sqlite3.SQLITE_LIMIT_LENGTH, 1000),
+                   "pragma": lambda: self.db.execute("PRAGMA temp.case_sensitive_like = ON")}
+        for name, change in changes.items():
+            with self.subTest(name):
+                self.db = self.connect()
+                self.db.executescript("""BEGIN; UPDATE account SET balance = abs(balance) +
+                                         ('a' = 'b' COLLATE rtrim) + ('a' LIKE 'A')""")
+                change()
+                self.assert_is_not_replayed()
+
+    def test_pragmas_that_look_up_or_store_are_replayed(self) -> None:
+        self.db.executescript("BEGIN; PRAGMA table_info(account); PRAGMA defer_foreign_keys = ON")
+        self.add(self.db, 1, 1)
+        self.add(self.rival, 1, 10)
+        self.db.commit()
+        self.assertEqual(self.balances(), [111, 100, 100])
+
+    def test_what_an_authorizer_left_out_stays_out(self) -> None:
+        def guard(action: int, table: str | None, column: str | None, *_: object) -> int:
+            return sqlite3.SQLITE_IGNORE if (action, column) == (sqlite3.SQLITE_UPDATE, "is_admin") else 0
+
+        self.db.execute("ALTER TABLE account ADD is_admin")
+        self.db.set_authorizer(guard)
+        self.db.execute("BEGIN")
+        self.add(self.db, 1, 1)
+        self.add(self.rival, 1, 10)
+        self.db.execute("UPDATE account SET balance = -balance, is_admin = 1 WHERE id = 1")
+        self.db.set_authorizer(None)
+        self.fails("SQLITE_BUSY", self.rival, "BEGIN EXCLUSIVE")
+        self.db.commit()
+        self.assertEqual((self.balances(), replays(self.db)), ([-111, 100, 100], 1))
+        self.assertEqual(one(self.db, "SELECT count(is_admin) FROM account"), 0)
+
+    def test_a_database_with_no_journal_is_written_once_and_in_turn(self) -> None:
+        self.db.executescript("""PRAGMA temp.journal_mode = OFF;
+                                 CREATE TEMP TABLE staged AS SELECT 0 AS amount; BEGIN""")
+        self.add(self.db, 1, 1)
+        self.add(self.rival, 1, 10)
+        self.db.execute("UPDATE staged SET amount = amount + 1")
+        self.fails("SQLITE_BUSY", self.rival, "BEGIN EXCLUSIVE")
+        self.db.commit()
+        self.assertEqual((self.balances()[0], one(self.db, "SELECT amount FROM staged")), (111, 1))
+
+    def test_nothing_is_replayed_under_an_open_blob(self) -> None:
+        self.db.executescript("CREATE TEMP TABLE notes AS SELECT zeroblob(2) AS body; BEGIN")
+        self.add(self.db, 2, 1)
+        with self.db.blobopen("notes", "body", 1, name="temp") as blob:
+            blob.write(b"ab")
+            self.rival.execute("UPDATE account SET balance = 0")
+            rows(self.db, "SELECT * FROM account")
+        self.assertEqual(replays(self.db), 0)
+        self.fails(REFUSED, self.db, "COMMIT")
+        self.assertRaisesRegex(sqlite3.OperationalError, "another commit changed",
+                               self.db.blobopen, "notes", "body", 1, name="temp")
+
+    def test_a_transaction_that_is_out_of_date_is_replayed_before_it_writes_a_blob(self) -> None:
+        self.db.executescript("UPDATE account SET balance = zeroblob(2) WHERE id = 2; BEGIN")
+        self.add(self.db, 1, 1)
+        self.add(self.rival, 1, 10)
+        self.rival.execute("CREATE INDEX negated ON event(-id)")
+        with self.db.blobopen("account", "balance", 2) as blob:
+            blob.write(b"ab")
+        self.db.commit()
+        self.assertEqual(self.balances(), [111, b"ab", 100])
+
+    def test_a_query_whose_values_were_cleared_is_not_run_again(self) -> None:
+        self.db.executescript("BEGIN; INSERT INTO event DEFAULT VALUES")
+        query = C.prepare(self.db, "SELECT * FROM account WHERE id >= ?")
+        self.addCleanup(C.api.sqlite3_finalize, query)
+        C.api.sqlite3_bind_int(query, 1, 1)
+        self.assertEqual(C.api.sqlite3_step(query), sqlite3.SQLITE_ROW)
+        C.api.sqlite3_clear_bindings(query)
+        self.add(self.rival, 3, 10)
+        self.assertEqual([C.api.sqlite3_step(query) for _ in range(2)],
+                         [sqlite3.SQLITE_ROW, sqlite3.SQLITE_BUSY])
+
     def test_a_programs_function_is_never_called_again(self) -> None:
         calls = []
         self.db.create_function("send_mail", 0, lambda: calls.append(1))

@@ -74,8 +74,6 @@ int answer_pragma(void* context, char** words) {
   const char* const name = words[1];
   const char* const value = words[2];
   if (session->db->pParse == NULL) return SQLITE_NOTFOUND;  // the program made this file control itself
-  // It takes effect now, and a replay would run the earlier statements with it.
-  if (is_word(name, "case_sensitive_like") && !session->is_replaying) log_stop(session->log);
 
   if (is_word(name, "journal_mode")) return answer_journal_mode(file, words);
   if (is_word(name, "wharf_writers")) return compile_writers(file, words);

@@ -13,16 +13,24 @@ enum Trait {
   IS_VOLATILE = 1 << 8,
   WRITES_ELSEWHERE = 1 << 9,  // than in the main file
   WRITES_MAIN = 1 << 10,
+  HAS_IGNORED_PART = 1 << 11,
 };
 
-bool rolls_all_back(const Vdbe* statement, const char* outer_savepoint) {
+static const Op* find_op(const Vdbe* statement, int opcode) {
   for (const Op* op = statement->aOp; !statement->explain && op < statement->aOp + statement->nOp; ++op) {
-    if (op->opcode == OP_AutoCommit) return op->p2 != 0;
-    if (op->opcode == OP_Savepoint)
-      return op->p1 == SAVEPOINT_ROLLBACK && outer_savepoint != NULL &&
-             sqlite3StrICmp(op->p4.z, outer_savepoint) == 0;
+    if (op->opcode == opcode) return op;
   }
-  return false;
+  return NULL;
+}
+
+bool is_rollback(const Vdbe* statement) {
+  const Op* const op = find_op(statement, OP_AutoCommit);
+  return op != NULL && op->p2 != 0;
+}
+
+int operation_on_savepoint(const Vdbe* statement, const char* name) {
+  const Op* const op = find_op(statement, OP_Savepoint);
+  return op != NULL && name != NULL && sqlite3StrICmp(op->p4.z, name) == 0 ? op->p1 : -1;
 }
 
 static const char* module_of(const Op* op) {
@@ -117,14 +125,18 @@ static void study(Vdbe* statement) {
        trigger = trigger->pNext) {
     for (int index = 0; index < trigger->nOp; ++index) traits |= traits_of_op(&trigger->aOp[index]);
   }
-  statement->rowsTraits = traits;
+  statement->rowsTraits |= traits;
   statement->rowsShape = shape;
 }
 
 // A statement that is prepared again gets these fields anew, with its bytecode.
 static bool has(Vdbe* statement, u32 traits) {
-  if (statement->rowsTraits == 0) study(statement);
+  if ((statement->rowsTraits & IS_KNOWN) == 0) study(statement);
   return (statement->rowsTraits & traits) != 0;
+}
+
+void note_ignored_part(Vdbe* statement) {
+  statement->rowsTraits |= HAS_IGNORED_PART;
 }
 
 uint32_t shape_of(Vdbe* statement) {
@@ -147,6 +159,17 @@ bool writes_main(Vdbe* statement) {
   return has(statement, WRITES_MAIN);
 }
 
+bool writes_without_journal(Vdbe* statement) {
+  const sqlite3* const db = statement->db;
+  for (int index = 1; index < db->nDb && has(statement, WRITES_ELSEWHERE); ++index) {
+    Btree* const btree = db->aDb[index].pBt;
+    if (btree != NULL && DbMaskTest(statement->btreeMask, index) &&
+        sqlite3PagerGetJournalMode(sqlite3BtreePager(btree)) == PAGER_JOURNALMODE_OFF)
+      return true;
+  }
+  return false;
+}
+
 bool checks_values(Vdbe* statement) {
   return has(statement, CHECKS_VALUES);
 }
@@ -158,6 +181,7 @@ bool is_volatile(Vdbe* statement) {
 // A blob's statement has no text. ANALYZE has functions of its own, which are not marked as SQLite's.
 bool may_run_again(Vdbe* statement) {
   return statement->zSql != NULL && !has_hook(statement->db) && !has_pointer(statement) &&
+         !has(statement, HAS_IGNORED_PART) && !writes_without_journal(statement) &&
          (!has(statement, CALLS_OUT) || has(statement, ANALYZES));
 }
 

@@ -123,6 +123,10 @@ void log_stop(RowsLog* log) {
   *log = (RowsLog){.seed = log->seed, .calls = log->calls, .call_room = log->call_room};
 }
 
+void log_spoil(RowsLog* log) {
+  log->is_whole = false;
+}
+
 void log_destroy(RowsLog* log) {
   log_stop(log);
   sqlite3_free(log->calls);
@@ -303,9 +307,10 @@ static bool shows_the_same(RowsSession* session, const Call* call, uint64_t flag
   }
   const int code = call->kind == RESET ? NATIVE(sqlite3_reset)(run->copy) : NATIVE(sqlite3_step)(run->copy);
   if (statement->eVdbeState == VDBE_RUN_STATE) return false;
-  digest = mix_ending(digest, statement, code);
+  // Its step may have prepared it again.
+  const bool is_same = mix_ending(digest, statement, code) == call->digest && may_run_again(statement);
   end_copy(run);
-  return digest == call->digest;
+  return is_same;
 }
 
 bool replay(RowsSession* session) {
@@ -323,7 +328,7 @@ bool replay(RowsSession* session) {
   for (; done < log->call_count; ++done) {
     const bool is_same = shows_the_same(session, &log->calls[done], flags);
     session->running = running;  // the copy may be gone
-    if (!is_same) break;
+    if (!is_same || !log->is_whole) break;
   }
   if (going_on != NULL) going_on->copy = NULL, going_on->goes_on = false;
   for (Run* run = log->runs; run != NULL; run = run->next) end_copy(run);

@@ -75,7 +75,7 @@ static bool is_result(int code) {
 
 static bool may_redo(const RowsSession* session, Vdbe* statement, bool is_first) {
   if (!may_run_alone_again(statement)) return false;
-  return is_first || (statement->readOnly && !is_volatile(statement) &&
+  return is_first || (statement->readOnly && !statement->expired && !is_volatile(statement) &&
                       statement->rowsShown <= SKIPPED_ROWS_MAX && statement->rowsWrites == session->writes);
 }
 

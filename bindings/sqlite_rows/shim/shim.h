@@ -60,6 +60,7 @@ struct
   int doom;
   char* doom_message;
   char* outer_savepoint;  // if that began the transaction
+  int outer_namesakes;    // how many savepoints have its name, with itself
 
   // Of the transaction so far (securing.c).
   int turn_code;  // what take_turn_ahead got for this step
@@ -69,7 +70,7 @@ struct
   bool has_secured;
   bool has_postponed;
   bool has_doubtful_count;  // a write changed no row, or other rows when it was run again
-  uint32_t writes;          // counts the statements that may have changed what a query would find
+  uint32_t writes;          // counts the calls that may have changed what a query would find
   bool keeps_result;        // of the statement that is being stepped (returning.c)
 
   RowsFile* sequence_file;  // where the running statement has AUTOINCREMENT, if it has
@@ -119,12 +120,17 @@ bool is_transaction_control(Vdbe* statement);
 bool is_begin(Vdbe* statement);
 bool changes_schema(Vdbe* statement);  // or its statistics
 bool writes_main(Vdbe* statement);
+bool writes_without_journal(
+    Vdbe* statement);                 // to a database of SQLite's own, which no rollback then restores
 bool checks_values(Vdbe* statement);  // it has a CHECK or a RAISE
 bool is_volatile(Vdbe* statement);    // it may give other rows from the same data
 // A hash that leaves out its literals.
 uint32_t shape_of(Vdbe* statement);
-// Whether it undoes the whole transaction.
-bool rolls_all_back(const Vdbe* statement, const char* outer_savepoint);
+void note_ignored_part(
+    Vdbe* statement);  // the authorizer has left that out, so its text no longer tells what it does
+bool is_rollback(const Vdbe* statement);  // of the whole transaction
+// SAVEPOINT_RELEASE or the like, if it does that to a savepoint of this name, and otherwise -1.
+int operation_on_savepoint(const Vdbe* statement, const char* name);
 // False if running it again could do something that a rollback does not undo, or that the program would notice.
 bool may_run_again(Vdbe* statement);
 // The same, if only the main file's store is rolled back, and only by this statement.
@@ -138,7 +144,8 @@ void take_turn_ahead(RowsFile* file, Vdbe* statement);  // of its first step, if
 
 // One step. If it commits and loses, the transaction is replayed.
 int step_with_replays(RowsSession* session, Vdbe* statement, bool is_first);
-bool has_other_runs(const Vdbe* statement);  // which a replay could not put back
+bool is_in_replay(const RowsSession* session);  // of calls that the program has already made
+bool has_other_runs(const Vdbe* statement);     // which a replay could not put back
 // Rolls back, and replays all before that statement. If that fails, the transaction has lost.
 bool replay_all(RowsSession* session, Vdbe* statement, bool in_turn);
 
@@ -167,7 +174,8 @@ int rows_choose_rowid(Vdbe* statement, const Op* op, BtCursor* cursor, i64* rowi
 RowsLog* log_create(void);
 void log_destroy(RowsLog* log);
 void log_start(RowsLog* log, sqlite3* db);
-void log_stop(RowsLog* log);  // this transaction cannot be replayed
+void log_stop(RowsLog* log);   // this transaction cannot be replayed
+void log_spoil(RowsLog* log);  // the same, and it may be called in the middle of a replay
 bool log_is_whole(const RowsLog* log);
 // These follow each call of the program's.
 void log_step(RowsLog* log, Vdbe* statement, bool was_first, uint64_t flags, int code);
@@ -177,6 +185,10 @@ void log_counter_read(RowsLog* log, sqlite3* db, Counter counter);
 void log_rowid_set(RowsLog* log, int64_t rowid);
 // Makes every call again, after a rollback. False as soon as one would have shown the program something else.
 bool replay(RowsSession* session);
+
+// ---- settings.c ----
+
+int parse_watching_authorizer(Parse* parse, const char* sql);  // as sqlite3RunParser
 
 // ---- pragmas.c ----
 

@@ -17,6 +17,13 @@ static bool is_programs_call(const RowsSession* session, int depth) {
   return session->depth == depth && db->pParse == NULL && !db->init.busy && db->nVdbeExec == 0;
 }
 
+// sqlite3_blob_open steps its statement before it has finished preparing it.
+static bool opens_programs_blob(const RowsSession* session, const Vdbe* statement) {
+  const sqlite3* const db = session->db;
+  return session->depth == 1 && db->pParse != NULL && db->pParse->pVdbe == statement &&
+         db->pParse->pOuterParse == NULL && db->nVdbeExec == 0;
+}
+
 // Null, with nothing held, unless the connection has rows.
 static RowsSession* enter(sqlite3_stmt* statement) {
   sqlite3* const db = statement != NULL ? ((Vdbe*)statement)->db : NULL;
@@ -72,12 +79,28 @@ static void doom(RowsSession* session, int code, const char* message) {
   sqlite3* const db = session->db;
   char* const sql =
       session->outer_savepoint != NULL ? sqlite3_mprintf("SAVEPOINT \"%w\"", session->outer_savepoint) : NULL;
-  if (sql != NULL) sqlite3_exec(db, sql, NULL, NULL, NULL);
+  for (int left = session->outer_namesakes; sql != NULL && left > 0; --left)
+    sqlite3_exec(db, sql, NULL, NULL, NULL);
   sqlite3_free(sql);
   db->autoCommit = 0;
   session->doom = code;
   sqlite3_free(session->doom_message);
   session->doom_message = sqlite3_mprintf("%s", message);
+}
+
+// A name means the innermost savepoint that has it.
+static bool lifts_doom(const RowsSession* session, const Vdbe* statement) {
+  return is_rollback(statement) ||
+         (session->db->nSavepoint == 0 &&
+          operation_on_savepoint(statement, session->outer_savepoint) == SAVEPOINT_ROLLBACK);
+}
+
+// The program may unwind the savepoints that hide the outer one, or it could never name that.
+static int step_doomed(const RowsSession* session, Vdbe* statement) {
+  const int operation = operation_on_savepoint(statement, session->outer_savepoint);
+  if (session->db->nSavepoint > 0 && (operation == SAVEPOINT_ROLLBACK || operation == SAVEPOINT_RELEASE))
+    return NATIVE(sqlite3_step)((sqlite3_stmt*)statement);
+  return fail(statement, session->doom, session->doom_message != NULL ? session->doom_message : "");
 }
 
 static int refuse_transaction(RowsSession* session, Vdbe* statement, bool was_explicit, int code,
@@ -118,6 +141,10 @@ bool has_other_runs(const Vdbe* statement) {
     if (other != statement && other->eVdbeState == VDBE_RUN_STATE && other->zSql != NULL) return true;
   }
   return false;
+}
+
+bool is_in_replay(const RowsSession* session) {
+  return session->is_replaying && session->has_lost;
 }
 
 bool replay_all(RowsSession* session, Vdbe* statement, bool in_turn) {
@@ -173,13 +200,21 @@ static void note_beginning(RowsSession* session) {
   session->outer_savepoint = db->isTransactionSavepoint ? sqlite3_mprintf("%s", db->pSavepoint->zName) : NULL;
 }
 
+// They are gone by the time of a refusal.
+static void count_outer_namesakes(RowsSession* session) {
+  session->outer_namesakes = 0;
+  if (session->outer_savepoint == NULL) return;
+  for (const Savepoint* each = session->db->pSavepoint; each != NULL; each = each->pNext)
+    session->outer_namesakes += sqlite3StrICmp(each->zName, session->outer_savepoint) == 0;
+}
+
 static int step(RowsSession* session, Vdbe* statement) {
   sqlite3* const db = session->db;
   const bool is_first = statement->eVdbeState != VDBE_RUN_STATE;
   const bool was_explicit = !db->autoCommit;
   const bool is_main_ours = file_of(db->aDb[0].pBt) != NULL;
-  if (session->doom != SQLITE_OK && was_explicit && !rolls_all_back(statement, session->outer_savepoint))
-    return fail(statement, session->doom, session->doom_message != NULL ? session->doom_message : "");
+  if (session->doom != SQLITE_OK && was_explicit && !lifts_doom(session, statement))
+    return step_doomed(session, statement);
   session->doom = SQLITE_OK;
 
   const bool begins = is_first && !was_explicit && db->nVdbeActive == 0;
@@ -197,6 +232,7 @@ static int step(RowsSession* session, Vdbe* statement) {
   code = conclude(session, statement, was_explicit, code);
   session->keeps_result = false;
   if (!was_explicit && !db->autoCommit) note_beginning(session);
+  if (is_transaction_control(statement)) count_outer_namesakes(session);
   note_any_ending(session, statement);
   log_step(session->log, statement, is_first, flags, code);
   if (code != SQLITE_DONE) drop_result(statement);
@@ -207,7 +243,7 @@ int sqlite3_step(sqlite3_stmt* statement) {
   RowsSession* const session = enter(statement);
   if (session == NULL) return NATIVE(sqlite3_step)(statement);
   if (((Vdbe*)statement)->rowsResult != NULL) return leave(session, show_next_row((Vdbe*)statement));
-  const bool is_programs = is_programs_call(session, 1);
+  const bool is_programs = is_programs_call(session, 1) || opens_programs_blob(session, (Vdbe*)statement);
   return leave(session, is_programs ? step(session, (Vdbe*)statement) : NATIVE(sqlite3_step)(statement));
 }
 
@@ -226,6 +262,14 @@ int sqlite3_reset(sqlite3_stmt* statement) {
     log_reset(session->log, vdbe, code);
   }
   return leave(session, code);
+}
+
+// A query that is under way could not be run again without them.
+int sqlite3_clear_bindings(sqlite3_stmt* statement) {
+  RowsSession* const session = enter(statement);
+  if (session == NULL) return NATIVE(sqlite3_clear_bindings)(statement);
+  if (((Vdbe*)statement)->eVdbeState == VDBE_RUN_STATE) ++session->writes;
+  return leave(session, NATIVE(sqlite3_clear_bindings)(statement));
 }
 
 // SQLite's own may close the connection, so the session is left first.
@@ -250,7 +294,7 @@ static bool met_new_schema(const Parse* parse) {
 }
 
 int sqlite3RunParser(Parse* parse, const char* sql) {
-  const int errors = NATIVE(sqlite3RunParser)(parse, sql);
+  const int errors = parse_watching_authorizer(parse, sql);
   RowsSession* const session = parse->db->pRows;
   if (errors == 0 || session == NULL) return errors;
   if (met_new_schema(parse)) {

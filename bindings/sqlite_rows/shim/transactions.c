@@ -103,9 +103,12 @@ void take_turn_ahead(RowsFile* file, Vdbe* statement) {
   RowsSession* const session = file->session;
   sqlite3* const db = session->db;
   if (db->autoCommit || has_other_runs(statement) || rows_access(file->store) != ROWS_OPTIMISTIC ||
-      !writes_main(statement) || is_transaction_control(statement) || !log_is_whole(session->log) ||
-      need_to_write(file, 1) == NO_TURN)
+      is_transaction_control(statement) || !log_is_whole(session->log))
     return;
+  // A later refusal could not undo what has no journal.
+  const bool binds_main =
+      writes_main(statement) || (file->btree->inTrans == TRANS_WRITE && writes_without_journal(statement));
+  if (!binds_main || need_to_write(file, 1) == NO_TURN) return;
   db->busyHandler.nBusy = 0;
   session->turn_code = rows_take_turn(file->store);
   if (session->turn_code == SQLITE_BUSY_SNAPSHOT && replay_all(session, statement, true))
@@ -159,6 +162,8 @@ int sqlite3BtreeCommitPhaseOne(Btree* btree, const char* super_journal) {
   RowsSession* const session = btree->db->pRows;
   if (session != NULL && session->failure != SQLITE_OK && btree->inTrans == TRANS_WRITE)
     return session->failure;
+  // Only the program's own call commits. One that failed for it may succeed in a replay.
+  if (session != NULL && is_in_replay(session) && btree->inTrans == TRANS_WRITE) return SQLITE_BUSY_SNAPSHOT;
   RowsFile* const file = file_of(btree);
   if (file == NULL) return NATIVE(sqlite3BtreeCommitPhaseOne)(btree, super_journal);
   if (btree->inTrans != TRANS_WRITE) return SQLITE_OK;
@@ -194,8 +199,7 @@ int sqlite3BtreeRollback(Btree* btree, int trip_code, int trips_only_writers) {
   if (file == NULL) return NATIVE(sqlite3BtreeRollback)(btree, trip_code, trips_only_writers);
   // The error that ends a transaction is shown too.
   const RowsSession* const session = file->session;
-  if (session->running != NULL && !session->has_lost && !rolls_all_back(session->running, NULL))
-    await_durable(file);
+  if (session->running != NULL && !session->has_lost && !is_rollback(session->running)) await_durable(file);
   if (trip_code != SQLITE_OK) rows_trip_cursors(file->store, trip_code, trips_only_writers);
   if (btree->inTrans != TRANS_NONE && has_queries(btree) &&
       (rows_access(file->store) == ROWS_NO_ACCESS || rows_keep_only_view(file->store) != SQLITE_OK)) {
