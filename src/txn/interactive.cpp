@@ -2,7 +2,7 @@
 
 #include "base/hooks.h"
 #include "base/scope_exit.h"
-#include "shared/node.h"
+#include "shared/confirmed.h"
 #include "txn/compare.h"
 #include "txn/disclosure.h"
 #include "txn/forward/outbox.h"
@@ -115,6 +115,10 @@ void Interactive::retract() {
   statuses_.resize(std::min(statuses_.size(), reads_at_mark_));
 }
 
+bool Interactive::is_durable() const {
+  return is_plainly_confirmed(workspace_.handle().log().region(), workspace_.position());
+}
+
 // Compares the fresh reads with the newest snapshot of that sort.
 bool Interactive::fresh_reads_hold(Start start) {
   const bool is_earlier = start == Start::durable;
@@ -134,7 +138,7 @@ bool Interactive::fresh_reads_hold(Start start) {
   const bool has_same_tables =
       is_unchanged(tree::root_page) || other().catalog.stamp() == own.catalog.stamp();
   if (!has_same_tables && !same_catalog(reads, other())) return false;
-  return std::ranges::all_of(fresh_, [&](const Fresh& fresh) {
+  const bool hold = std::ranges::all_of(fresh_, [&](const Fresh& fresh) {
     const Read& read = reads.keys[fresh.read];
     if (is_earlier && fresh.treatment != Reads::usual) return true;
     const bool has_same_shape =
@@ -145,6 +149,7 @@ bool Interactive::fresh_reads_hold(Start start) {
     return read.is_point() ? same_row(own, other(), read.table, read.begin)
                            : same_rows(own, other(), read.table, read.range());
   });
+  return hold && !workspace_.has_met_rewrite();
 }
 
 void Interactive::await_flush(LogPosition position) {
@@ -244,7 +249,8 @@ bool Interactive::keep_highest(Table table, Bytes key, size_t number_bytes) {
 
 // Unlike Workspace::advance, it changes nothing.
 bool Interactive::all_reads_hold() {
-  if (untouched(workspace_.reads(), workspace_.lane(), workspace_.position())) return true;
+  if (untouched(workspace_.reads(), workspace_.lane(), workspace_.position()))
+    return !workspace_.has_met_rewrite();
   const Handle::LanePtr lane = workspace_.second_lane();
   lane->pin(Start::ordered);
   other_catalog_.refresh(*lane);
@@ -255,7 +261,7 @@ bool Interactive::all_reads_hold() {
                         .after = {*lane, other_catalog_},
                         .changed_counters = counters,
                         .on_progress = [] {}};
-  return validation.run(workspace_.reads()) == Verdict::holds;
+  return validation.run(workspace_.reads()) == Verdict::holds && !workspace_.has_met_rewrite();
 }
 
 bool Interactive::advance() {

@@ -54,7 +54,7 @@ class Interactive final : public Workspace::Observer, private ReadSet::Observer 
 
   Reads treatment_of(uint64_t table) const;
   bool is_exclusive() const { return workspace_.mode() == Mode::exclusive; }
-  bool is_durable() const { return workspace_.position() <= workspace_.handle().confirmed(); }
+  bool is_durable() const;
   bool fresh_reads_hold(Start start);
   bool all_reads_hold();
   bool want_fresh_reads();

@@ -51,6 +51,9 @@ class Workspace {
   // For one that may not have been, before its reads count with no write of its own being confirmed. It takes the round now.
   // Errc::not_primary if another host may have committed since it began.
   void check_was_latest(const Deadline& deadline);
+  // Whether an undo or a copy has come since the snapshot. No comparison of pages with a later one then proves anything: *confirmed*
+  // has passed the commits that were undone, and a copy leaves the pages that are now free as they were. Ask after the comparison.
+  bool has_met_rewrite() const;
   bool confirm_exclusive();  // see ExclusiveGate::confirm
   void end() noexcept;
   void become_reader() noexcept;  // of its snapshot, without its writes

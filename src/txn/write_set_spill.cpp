@@ -10,6 +10,7 @@ namespace {
 
 constexpr uint64_t unchecked_bytes = 8 << 20;  // asking for the memory limit is slow
 constexpr uint64_t held_share = 8;             // of that limit
+constexpr uint64_t unspilled_share = 2;        // of that limit, since the program needs memory too
 constexpr uint64_t cache_share = 4;            // of what is held
 constexpr uint64_t cache_bytes_max = 64 << 20;
 constexpr uint64_t room_for_others_bytes = 256 << 20;  // whose commits must go on
@@ -30,7 +31,7 @@ void WriteSet::spill_if_due(Bytes key, Bytes value) {
   if (held <= share) return;
 
   const uint64_t all_bytes = held + (spill_ ? spill_->freed_bytes : 0);
-  const bool fits_in_memory = all_bytes <= limit;
+  const bool fits_in_memory = all_bytes <= limit / unspilled_share;
   try {
     const uint64_t room = spills_beside_->disk_room();
     if (room < held + (fits_in_memory ? all_bytes : room_for_others_bytes))
@@ -44,7 +45,7 @@ void WriteSet::spill_if_due(Bytes key, Bytes value) {
   } catch (const Error& error) {
     reached("txn.could_not_spill");
     if (fits_in_memory) {
-      held_bytes_max_ = held + std::min(share, limit - all_bytes);
+      held_bytes_max_ = held + std::min(share, limit / unspilled_share - all_bytes);
       return;
     }
     until_look_ = 0;

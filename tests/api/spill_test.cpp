@@ -218,6 +218,21 @@ TEST_F(Spills, WithNoRoomForTheFileATransactionStaysInMemory) {
   EXPECT_EQ(rows(), expected);
 }
 
+TEST_F(Spills, EveryRunOfALargeBodyOfUpdateManySpills) {
+  const Rows expected = numbered_rows(1000, 300);
+  std::vector<Ticket> tickets;
+  db().update_many(
+      2,
+      [&](Transaction& transaction, size_t /*index*/) {
+        const uint64_t before = times_reached("txn.spilled");
+        put_all(transaction, table_, expected);
+        EXPECT_GT(times_reached("txn.spilled"), before);
+      },
+      tickets);
+  db().wait(tickets.back());
+  EXPECT_EQ(rows(), expected);
+}
+
 TEST_F(Spills, AForkedChildMayDestroyItsParentsTransaction) {
   const Rows expected = numbered_rows(1000, 300);
   std::optional<Transaction> transaction = db().begin();

@@ -116,6 +116,21 @@ with lmdb.open(".", map_size=1 << 30) as env:
   volume=ro contained 1000 sh -c 'wharf backup data.mdb - --rate 0 | wharf verify -'
 }
 
+# The limit on a file's size stands for a full disk.
+case_a_transaction_that_fits_neither_memory_nor_disk_gets_an_error() {
+  contained 1000 wharf put db t k v
+  local fill='
+import resource, wharf
+with wharf.open("db") as db:
+    table, txn = db.table("t"), db.begin()
+    resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 20, -1))
+    try:
+        for row in range(200_000): txn.put(table, b"%09d" % row, b"v" * 1000)
+    except wharf.NoSpaceError as error: print(error)
+    txn.rollback()'
+  expect "scratch file of a large transaction" "$(contained 1000 python3 -c "$fill" 2>&1)"
+}
+
 case_the_doctor_names_a_filter_a_fuse_mount_and_a_stuck_container() {
   contained 1000 wharf put db t k v
   expect "of 128.0 MiB left" "$(contained 1000 wharf doctor db)"

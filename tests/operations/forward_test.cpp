@@ -149,6 +149,19 @@ TEST_F(Forwarding, AStandbysLocksEndWithItsTransactionOrItsLink) {
   EXPECT_EQ(get(standby()), "2");
 }
 
+TEST_F(Forwarding, AnInteractiveTransactionShowsNoRowOfACommitThatWasUndone) {
+  InteractiveTransaction transaction(primary().begin_durable(), {});
+  hosts().hold({.commits = true}, true);
+  const Ticket lost =
+      primary().update_deferred([&](Transaction& writes) { writes.put(table_, "k", "undone"); });
+  ASSERT_TRUE(transaction.make_exclusive());
+  ASSERT_EQ(transaction.get(table_, "k"), "undone");
+  hosts().fail_over();
+  ASSERT_EQ(error_of([&] { primary().wait(lost); }), Errc::outcome_unknown);
+  ASSERT_EQ(get(primary()), "0");
+  EXPECT_EQ(error_of([&] { std::ignore = transaction.secure(); }), Errc::conflict);
+}
+
 TEST_F(Forwarding, HostsDrawDifferentNumbers) {
   put(primary(), "k", "0");
   const auto draw = [&](Database& on) {
@@ -563,6 +576,60 @@ TEST_F(Forwarding, AReadAfterOutcomeUnknownIsFinal) {
   const uint64_t seen = counter();
   put(standby(), "k", "1");
   EXPECT_EQ(counter(), seen);
+}
+
+TEST_F(Forwarding, SoIsAnUpdate) {
+  Database hurried = hurried_standby();
+  hosts().hold({.requests = true});
+  ASSERT_TRUE(
+      eventually([&] { return error_of([&] { add_later(hurried).get(); }) == Errc::outcome_unknown; }));
+  const auto look = [&](Transaction& reads, size_t /*index*/ = 0) { std::ignore = reads.get(table_, "n"); };
+  std::vector<Ticket> tickets;
+  EXPECT_EQ(error_of([&] { hurried.update(look); }), Errc::busy);
+  EXPECT_EQ(error_of([&] { hurried.update_many(2, look, tickets); }), Errc::busy);
+  hosts().hold({});
+  std::optional<std::string> seen;
+  standby().update([&](Transaction& reads) { seen = reads.get(table_, "n"); });
+  put(standby(), "k", "1");
+  EXPECT_EQ(get(standby(), "n"), seen);
+}
+
+TEST_F(Forwarding, UpdateManyBlamesNoReaderForThePrimarysError) {
+  std::vector<Ticket> tickets;
+  const auto body = [&](Transaction& writes, size_t index) {
+    index < 2 ? void(writes.get(table_, "k")) : writes.add(table_, "k", 1);
+  };
+  EXPECT_EQ(error_of([&] { standby().update_many(3, body, tickets); }), Errc::invalid_argument);
+  EXPECT_EQ(tickets.size(), 2U);
+}
+
+TEST_F(Forwarding, AWatchFromACommitMissesNoLaterOneThatCameWithIt) {
+  const auto is_told = [&](Position after, const std::string& key) {
+    return static_cast<bool>(wait_for_change(standby(), table_, Range::prefix(key), after, 0s));
+  };
+  const auto put_later = [&](const char* key, Position& position) {
+    return until(&HostPair::requests, [&] {
+      return std::async(std::launch::async, [&, key] { position = put(standby(), key, ""); });
+    });
+  };
+  Position first = 0, second = 0;
+  hosts().hold({.requests = true});
+  std::future<void> asking = put_later("request", first), answering = put_later("answer", second);
+  hosts().hold({});
+  asking.get();
+  answering.get();
+  EXPECT_LT(first, second);
+  EXPECT_TRUE(is_told(first, "answer"));
+
+  // With no verdict, a commit is found in a snapshot that has later ones too.
+  hosts().hold({.verdicts = true});
+  asking = until(&HostPair::winners, [&] {
+    return std::async(std::launch::async, [&] { first = put(standby(), "request", "again"); });
+  });
+  put(primary(), "later answer", "");
+  hosts().lose_links();
+  asking.get();
+  EXPECT_TRUE(is_told(first, "later answer"));
 }
 
 TEST_F(Forwarding, TheFeedHasTheSendersLabelAndNoReceipts) {

@@ -190,7 +190,11 @@ class Forwarder {
       workspace_.stopwatch().finish(sent->tickets.size());
       return true;  // the next request meets a failure again
     }
-    if (sent->failure) throw Error(*sent->failure);
+    if (sent->failure) {
+      if (member_ends_.front() == 1) throw Error(*sent->failure);
+      count_ = 1;  // the first body only read, and the failure is a later one's
+      return false;
+    }
     if (count_ == 1) note_loss(workspace_, *sent);
     deadline_.check_interrupted(handle_.path(), "the next attempt");
     if (++losses_ >= losses_min) deadline_.check(handle_.path(), "an attempt that no other commit defeats");

@@ -29,6 +29,14 @@ bool may_forward(Engine& engine) {
   return is_allowed(region);
 }
 
+// An update is a last word on what this host's programs sent and gave up on, as a snapshot is. Returns `may_forward`.
+bool prepare_to_update(Engine& engine) {
+  const bool forwards = may_forward(engine);
+  if (!forwards) engine.handle().check_writable();
+  settle_orphans(engine.handle());
+  return forwards;
+}
+
 // If so, the workspace's work is of this tenure.
 bool leads(Workspace& workspace) {
   workspace.lane().committer().begin_work();
@@ -157,10 +165,7 @@ Ticket update(Engine& engine, Workspace& workspace, const std::function<bool()>&
   const Region& region = engine.handle().log().region();
   trace(region, "called");
   const ScopeExit traced([&]() noexcept { trace(region, "returned"); });
-  if (!may_forward(engine)) {
-    engine.handle().check_writable();
-    return txn::update(engine, workspace, body, wait, limit);
-  }
+  if (!prepare_to_update(engine)) return txn::update(engine, workspace, body, wait, limit);
   const Nanos began = platform::now();
   const auto limit_left = [&] {
     return limit < Deadline::forever ? limit - (platform::now() - began) : limit;
@@ -182,10 +187,7 @@ Ticket update(Engine& engine, Workspace& workspace, const std::function<bool()>&
 
 void update_many(Engine& engine, Workspace& workspace, size_t count, const IndexedBody& body,
                  std::vector<Ticket>& tickets) {
-  if (!may_forward(engine)) {
-    engine.handle().check_writable();
-    return txn::update_many(engine, workspace, count, body, tickets);
-  }
+  if (!prepare_to_update(engine)) return txn::update_many(engine, workspace, count, body, tickets);
   const size_t before = tickets.size();
   for (bool is_fresh = false; tickets.size() - before < count;) {
     const size_t first = tickets.size() - before;

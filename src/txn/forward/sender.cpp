@@ -2,6 +2,7 @@
 
 #include "base/hooks.h"
 #include "base/scope_exit.h"
+#include "history/tokens.h"
 #include "shared/confirmed.h"
 #include "shared/trace.h"
 #include "txn/forward/receipts.h"
@@ -136,11 +137,19 @@ class Post {
     const bool knows_end = said && said->position != no_position && said->position <= reader_.position() &&
                            was_rewritten(outbox_.region(), said->position) == Rewritten::no;
     const uint64_t host = outbox_->host.load();
+    const LogPoint end =
+        knows_end ? LogPoint{said->position, said->verdict.commit} : reader_.lane().snapshot_end();
+    // Others' commits may lie between this one and that end. It then gets a position at which no record ends, so a watch from there
+    // knows that it may have missed some.
+    const auto position_of = [&](uint64_t token) {
+      const bool is_last = commit_in_token(token, reader_.lane().point().epoch) == end.commit;
+      return number_of(end.position) - (is_last ? 0 : 1);
+    };
     for (const size_t most = said ? std::min<size_t>(said->verdict.committed, members) : members;;) {
       if (tickets.size() == most) return true;
       const std::optional<uint64_t> token = find_receipt(reader_, {host, slot_, number_, tickets.size()});
       if (!token) break;
-      tickets.push_back({number_of(knows_end ? said->position : reader_.position()), *token});
+      tickets.push_back({position_of(*token), *token});
     }
     const Channel channel = find_channel(reader_, host);
     if (channel.number <= cell_.channel.load()) return false;
