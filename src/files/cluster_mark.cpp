@@ -15,7 +15,7 @@ using platform::File;
 using platform::Path;
 using platform::Trust;
 
-constexpr int random_digits = 8;
+constexpr int suffix_digits = 8;
 
 void remove_durably(const Path& path) {
   const std::optional<File> file = File::open_found(path, Access::read);
@@ -50,7 +50,7 @@ std::vector<Path> ClusterMark::other_names() const {
       [&] { paths = platform::neighbours_of(place_); }, Errc::io);
   const std::string prefix = concat(place_.name(), ".");
   std::erase_if(paths, [&](const Path& path) {
-    return !path.name().starts_with(prefix) || path.name().size() != prefix.size() + random_digits;
+    return !path.name().starts_with(prefix) || path.name().size() != prefix.size() + suffix_digits;
   });
   return paths;
 }
@@ -74,7 +74,7 @@ std::optional<uint64_t> ClusterMark::read() const {
 
 File ClusterMark::create_aside() const {
   const Path path = platform::is_in_sticky_directory(place_)
-                        ? place_ + concat(".", std::hex, std::setfill('0'), std::setw(random_digits),
+                        ? place_ + concat(".", std::hex, std::setfill('0'), std::setw(suffix_digits),
                                           static_cast<uint32_t>(platform::random_u64()))
                         : place_ + "-new";
   platform::remove_file(path);  // or else the creation fails
