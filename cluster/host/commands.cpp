@@ -9,6 +9,7 @@
 #include "files/quorum_file.h"
 #include "host/forced_promotion.h"
 #include "host/glance.h"
+#include "host/promotion_roll_call.h"
 #include "host/service.h"
 
 namespace wharf::cluster {
@@ -36,14 +37,17 @@ std::string carry_out(const Target& target, const std::string& request,
                       const std::function<std::string(LaggingHost&)>& work) {
   const std::string path = target.database;
   StateDirectory state_dir(target.database);
-  const AdminAnswer answer = ask_relay(state_dir, request, target.timeout);
-  if (answer.text) return text_of_answer(*answer.text);
-  if (answer.has_relay)
-    fail(Errc::outcome_unknown, path,
-         "its relay did not answer, so the command may or may not have taken effect; ",
-         "stop the relay, and try again");
-  glance_at_peer(target.database);
-  if (!state_dir.try_lock()) fail(Errc::busy, path, "its relay is starting or stopping; try again");
+  for (const Time deadline = steady_now() + target.timeout;; std::this_thread::sleep_for(Settings().tick())) {
+    const AdminAnswer answer = ask_relay(state_dir, request, target.timeout);
+    if (answer.text) return text_of_answer(*answer.text);
+    if (answer.has_relay)
+      fail(Errc::outcome_unknown, path,
+           "its relay did not answer, so the command may or may not have taken effect; ",
+           "stop the relay, and try again");
+    glance_at_peer(target.database);
+    if (state_dir.try_lock()) break;
+    if (steady_now() > deadline) fail(Errc::busy, path, "its relay is starting or stopping; try again");
+  }
   RealEngine engine(state_dir.database(), state_dir.directory());
   const HostRecord& record = state_dir.record().get();
   if (record.seeks_quorum && request != order::demote && !request.starts_with(order::remove))
@@ -63,6 +67,29 @@ HostList hosts_known_at(const StateDirectory& state_dir, const Glance& glance) {
   } catch (const Refused&) {
     return known_hosts(stored, {}, glance.term);  // only the relay's user may read the record
   }
+}
+
+// For a command that takes the relay's place.
+PromotionRollCall roll_call_without_relay(const Target& target) {
+  const StateDirectory state_dir(target.database);
+  const Glance glance = glance_at_peer(target.database);
+  const HostRecord& record = state_dir.record().get();
+  std::set<std::string> addresses;
+  for (const ListedHost& host : hosts_known_at(state_dir, glance).hosts) {
+    const bool is_own =
+        host.name == record.name || (glance.confirms_alone && host.state == ListedHost::State::primary);
+    if (is_own || host.is_lost()) continue;
+    if (host.address.empty() || !std::filesystem::is_regular_file(record.key_file))
+      throw Refused("only this host's relay can ask '" + host.name +
+                    "' whether there is still a primary; start the relay, and try again");
+    addresses.insert(host.address);
+  }
+  const RelayOptions own{.name = record.name,
+                         .address = record.address,
+                         .database = glance.database,
+                         .page_format = page_format(),
+                         .key_file = record.key_file};
+  return {own, std::move(addresses), true, [] { std::this_thread::sleep_for(Settings().tick()); }};
 }
 
 // A record that is only reserved names nobody, and a name says nothing of the disk. So the files must fit too, as in an election.
@@ -234,11 +261,18 @@ std::string promote(const Target& target, bool accepts_loss) {
           "any commit that has not reached this host would be lost; if you accept that, give --accept-loss");
     return force_promotion(target, *enrolment);
   }
+  // The wait for silent hosts comes before the relay's place is taken, so that a relay that is just starting makes the promotion.
+  std::optional<PromotionRollCall> roll_call;
+  if (accepts_loss && !ask_relay(StateDirectory(target.database), order::status, Time()).has_relay &&
+      !glance_at_peer(target.database).is_half_copied)
+    (void)roll_call.emplace(roll_call_without_relay(target)).ask();
   return carry_out(target, accepts_loss ? order::promote : order::take_over, [&](LaggingHost& host) {
     if (!accepts_loss)
       throw Refused(
           "with no relay, this host cannot tell whether it has every commit; start its relay, or give "
           "--accept-loss");
+    host.check_may_be_promoted(true);
+    (roll_call ? *roll_call : roll_call.emplace(roll_call_without_relay(target))).take(host);
     return host.promote(true) +
            " Unless a program keeps it open, it takes commits once its relay runs and each other host has "
            "answered or is removed.";
@@ -335,7 +369,12 @@ std::string leave_cluster(const Target& target) {
     enrolment.reset();  // etcd has not listed it
   if (enrolment) check_is_last_peer(enrolment->client().read().record, enrolment->name, glance);
   if (!state_dir.try_lock()) fail(Errc::busy, target.database.string(), "has a relay; stop that first");
-  RealEngine(state_dir.database(), state_dir.directory()).leave();
+  {
+    RealEngine engine(state_dir.database(), state_dir.directory());
+    if (!enrolment && (engine.has_quorum() || engine.confirms_alone()))
+      LaggingHost(engine, state_dir.record(), {}, {}).check_may_leave();
+    engine.leave();
+  }
   if (enrolment) enrolment->client().remove();
   std::filesystem::remove_all(state_dir.directory());
   return target.database.string() + " is in no cluster now.";

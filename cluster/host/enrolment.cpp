@@ -123,9 +123,11 @@ bool was_removed(const Enrolment& enrolment) {
          !stored->record.peers.contains(enrolment.name);
 }
 
-void seize(const Enrolment& enrolment, uint64_t last_term, const Record& known) {
+void seize(const Enrolment& enrolment, uint64_t last_term, const Record& known,
+           const std::function<void(const Record&)>& check) {
   if (enrolment.name.empty()) throw Refused("no relay has run here yet; start one first");
   replace_record(enrolment, [&](Record old) {
+    if (check) check(old);
     old.term = std::max(old.term, known.term);
     old.runs = std::max({old.runs, known.runs, runs_to_commit});
     old.removed.insert(known.removed.begin(), known.removed.end());

@@ -28,7 +28,9 @@ bool is_reserved(const Record& record);
 void enrol(const StateDirectory& state_dir, const Enrolment& enrolment, Duty duty, const Point& last);
 bool was_removed(const Enrolment& enrolment);
 // Makes this host the only member, whatever the others hold, and even if etcd has lost the record. `known` is its relay's last.
-void seize(const Enrolment& enrolment, uint64_t last_term, const Record& known);
+// `check` is shown the very record that is to be replaced, and may throw.
+void seize(const Enrolment& enrolment, uint64_t last_term, const Record& known,
+           const std::function<void(const Record&)>& check = {});
 // Leaves a record that no host can join, and that ends the session of any that reads it (host/fork.h).
 void end_forked_cluster(const Enrolment& old, const std::string& new_id);
 bool has_forked(const Record& record);

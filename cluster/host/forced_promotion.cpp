@@ -1,6 +1,5 @@
 #include "host/forced_promotion.h"
 
-#include <future>
 #include <nlohmann/json.hpp>
 
 #include "host/fork.h"
@@ -15,9 +14,8 @@ namespace {
 constexpr Time election_wait = std::chrono::seconds(3);
 
 struct Peers {
-  std::string key_file;
-  std::set<std::string> addresses;
-  std::optional<Record> record;  // the last that the relay was given
+  std::map<Name, Greeting> greetings;  // with only `has_primary` and `last_term`
+  std::optional<Record> record;        // the last that the relay was given
 };
 
 std::string order_relay(const Target& target, const char* request) {
@@ -26,39 +24,23 @@ std::string order_relay(const Target& target, const char* request) {
   return text_of_answer(*answer.text);
 }
 
+// The relay greets them, since a command may not reach what that does.
 Peers ask_for_peers(const Target& target) {
-  const auto json = nlohmann::json::parse(order_relay(target, order::peers));
-  Peers peers{json.at("key_file"), json.at("addresses"), {}};
+  const auto json = nlohmann::json::parse(order_relay(target, order::greet_peers));
+  Peers peers;
+  for (const nlohmann::json& each : json.at("greetings"))
+    peers.greetings[each.at("name")] = {.has_primary = each.at("has_primary"), .last_term = each.at("epoch")};
   if (json.contains("record")) peers.record = decode_record(json.at("record").get<std::string>());
   return peers;
-}
-
-// By name.
-std::map<Name, Greeting> greet_peers(const Peers& peers, const Enrolment& enrolment) {
-  const RelayOptions options{.name = enrolment.name,
-                             .address = enrolment.address,
-                             .database = enrolment.database,
-                             .page_format = page_format(),
-                             .key_file = peers.key_file,
-                             .log = [](const std::string& /*line*/) {}};
-  std::vector<std::future<std::optional<Greeting>>> answers;
-  answers.reserve(peers.addresses.size());
-  for (const std::string& address : peers.addresses)
-    answers.push_back(std::async(std::launch::async, greet_before_promotion, options, address));
-  std::map<Name, Greeting> greetings;
-  for (auto& answer : answers) {
-    const std::optional<Greeting> theirs = answer.get();
-    if (theirs && theirs->from != enrolment.name) greetings[theirs->from] = *theirs;
-  }
-  return greetings;
 }
 
 void check_none_has_a_primary(const std::map<Name, Greeting>& greetings) {
   for (const auto& [name, greeting] : greetings) {
     if (greeting.has_primary)
-      throw Refused("'" + name +
-                    "' still has a primary, and may be confirming commits. Stop or restart the other hosts' "
-                    "relays first");
+      throw Refused(
+          "'" + name +
+          "' still has a primary, and may be confirming commits. If the cluster can still elect one, use "
+          "`wharf cluster switch`. Otherwise stop or restart the other hosts' relays first");
   }
 }
 
@@ -81,16 +63,23 @@ bool has_lost_data(Etcd& etcd, const Peers& peers, const std::map<Name, Greeting
          (peers.record && (peers.record->term > found.term || peers.record->runs > found.runs));
 }
 
-// This host may only be cut off from the others. If they can elect a primary, etcd shows it.
-void check_nobody_is_elected(const Target& target, Etcd& etcd) {
-  const auto elects = [](const Record& record) {
-    return !record.primary.empty() || !record.winners().empty();
-  };
+bool elects(const Record& record) {
+  return !record.primary.empty() || !record.winners().empty();
+}
+
+[[noreturn]] void refuse_beside_election() {
+  throw Refused("the cluster can still elect a primary, and lose nothing; use `wharf cluster switch`");
+}
+
+// This host may only be cut off from the others. If they can elect a primary, etcd shows it. Gives the last term's first commit.
+Point check_nobody_is_elected(const Target& target, Etcd& etcd) {
+  Point opened;
   etcd.update([&](Record& record) {
     if (elects(record)) record.raise_term();
+    opened = record.opened;
   });
-  if (await_record({target.database, election_wait}, etcd, elects))
-    throw Refused("the cluster can still elect a primary, and lose nothing; use `wharf cluster switch`");
+  if (await_record({target.database, election_wait}, etcd, elects)) refuse_beside_election();
+  return opened;
 }
 
 void check_may_lead(const Target& target) {
@@ -120,16 +109,22 @@ std::string announce_fork(const Target& target, const Enrolment& forked) {
 
 }  // namespace
 
-std::string describe_peers(const Relay& relay) {
+std::string greet_peers(const Relay& relay, const std::function<void()>& meanwhile) {
   const RelayOptions& options = relay.options();
   std::set<std::string> addresses(options.join.begin(), options.join.end());
-  nlohmann::json json{{"key_file", std::filesystem::absolute(options.key_file).string()}};
+  nlohmann::json json{{"greetings", nlohmann::json::array()}};
   if (const Record* record = relay.record(); record != nullptr && !record->peers.empty()) {
     for (const auto& [name, peer] : record->peers) addresses.insert(peer.address);
     json["record"] = encode_record(*record);
   }
   addresses.erase(options.address);
-  json["addresses"] = addresses;
+  for (auto [address, theirs] : greet_before_promotion(options, addresses, meanwhile)) {
+    // A relay that has yet to take up etcd also tells of terms that it has only heard of.
+    if (theirs.etcd.empty()) theirs.last_term = theirs.standing.number == 0 ? 0 : theirs.standing.term;
+    if (theirs.from == options.name) continue;
+    json["greetings"].push_back(
+        {{"name", theirs.from}, {"has_primary", theirs.has_primary}, {"epoch", theirs.last_term}});
+  }
   return json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
 }
 
@@ -140,19 +135,22 @@ std::string force_promotion(const Target& target, const Enrolment& enrolment) {
   const Peers peers = ask_for_peers(target);
   const uint64_t own_term = glance_at_peer(target.database).term;
   Etcd etcd = enrolment.client();
-  std::map<Name, Greeting> greetings = greet_peers(peers, enrolment);
+  const std::map<Name, Greeting>& greetings = peers.greetings;
   const bool is_lost = has_lost_data(etcd, peers, greetings, own_term);
+  check_none_has_a_primary(greetings);  // before the call for an election, which would stop that primary
+  std::optional<Point> opened;
   if (!is_lost) {
-    check_nobody_is_elected(target, etcd);
-    greetings = greet_peers(peers, enrolment);  // only those that are cut off from etcd have a primary now
+    opened = check_nobody_is_elected(target, etcd);
+    check_none_has_a_primary(ask_for_peers(target).greetings);
   }
-  check_none_has_a_primary(greetings);
   if (is_lost && !(peers.record && have_all_stopped(*peers.record, enrolment.name, greetings))) {
     etcd.check_takes_changes();
     return announce_fork(
         target, fork_database(target.database, enrolment, [&] { order_relay(target, order::step_aside); }));
   }
-  seize(enrolment, own_term, peers.record.value_or(Record()));
+  seize(enrolment, own_term, peers.record.value_or(Record()), [&](const Record& record) {
+    if (opened && (elects(record) || record.opened != *opened)) refuse_beside_election();
+  });
   return await_office(target, enrolment) + " Restart any other relay that does not join by itself.";
 }
 

@@ -14,7 +14,7 @@ namespace wharf::cluster {
 // The command's side.
 std::string force_promotion(const Target& target, const Enrolment& enrolment);
 
-// The relay's answer to order::peers. The command greets them, since that can take seconds.
-std::string describe_peers(const Relay& relay);
+// The relay's answer to order::greet_peers. That can take seconds, in which it calls `meanwhile` again and again.
+std::string greet_peers(const Relay& relay, const std::function<void()>& meanwhile);
 
 }  // namespace wharf::cluster

@@ -1,6 +1,7 @@
 #include "host/inquiry.h"
 
 #include <csignal>
+#include <future>
 #include <sstream>
 #include <thread>
 
@@ -83,8 +84,19 @@ bool finds_twin(const RelayOptions& options, const std::string& address) {
   return theirs && theirs->from == options.name && !theirs->etcd.empty();
 }
 
-std::optional<Greeting> greet_before_promotion(const RelayOptions& options, const std::string& address) {
-  return greet(options, address, Purpose::promote);
+std::map<std::string, Greeting> greet_before_promotion(RelayOptions options,
+                                                       const std::set<std::string>& addresses,
+                                                       const std::function<void()>& meanwhile) {
+  options.log = [](const std::string& /*line*/) {};
+  std::map<std::string, std::future<std::optional<Greeting>>> answers;
+  for (const std::string& address : addresses)
+    answers[address] = std::async(std::launch::async, greet, options, address, Purpose::promote);
+  std::map<std::string, Greeting> greetings;
+  for (auto& [address, answer] : answers) {
+    while (answer.wait_for(Time()) != std::future_status::ready) meanwhile();
+    if (const std::optional<Greeting> theirs = answer.get()) greetings[address] = *theirs;
+  }
+  return greetings;
 }
 
 void check_no_peer_has_a_quorum(const RelayOptions& options) {

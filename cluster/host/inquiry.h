@@ -17,8 +17,11 @@ bool finds_quorum(const RelayOptions& options);
 void check_no_peer_has_a_quorum(const RelayOptions& options);
 // Whether a relay with this one's name answers at another address. Throws Refused if one there has another key.
 bool finds_twin(const RelayOptions& options, const std::string& address);
-// None if it does not answer. Throws Refused if it is of another release, and so cannot say whether it has a primary.
-std::optional<Greeting> greet_before_promotion(const RelayOptions& options, const std::string& address);
+// Greets them all at once, and gives the answers by address. Throws Refused if a host is of another release, and so cannot say whether
+// it has a primary. `meanwhile` is called again and again until then.
+std::map<std::string, Greeting> greet_before_promotion(RelayOptions options,
+                                                       const std::set<std::string>& addresses,
+                                                       const std::function<void()>& meanwhile);
 std::string is_in_unlisted_quorum(const Name& peer);  // for the operator
 
 }  // namespace wharf::cluster

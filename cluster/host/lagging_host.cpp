@@ -56,6 +56,23 @@ bool LaggingHost::is_suspended() const {
   return !engine_.has_quorum() && record_.get().suspended_term == engine_.last().term;
 }
 
+void LaggingHost::hear(const Answer& answer) {
+  machine_.hear(answer);
+  engine_.note_known_term(machine_.known_term());
+  shut_if_in_doubt(answer);
+}
+
+// The last look may have failed, so whatever can is taken from memory. An older list only makes for more doubt.
+void LaggingHost::shut_if_in_doubt(const Answer& answer) {
+  if (!engine_.is_open() || engine_.has_quorum() || !engine_.allows_writes()) return;
+  state_.is_open = true;
+  state_.last.term = engine_.term();
+  if (!machine_.is_in_doubt(state_, answer)) return;
+  engine_.shut_as_primary();
+  state_.is_open = false;
+  log_("this host may have been replaced, so it neither answers nor commits");
+}
+
 bool LaggingHost::tend(const Status& status, Time now) {
   state_.status = status;
   if (engine_.has_history()) copied_term_.reset();
@@ -119,7 +136,7 @@ void LaggingHost::step_down_for(const Answer& rival) {
   reached("host.steps_down");
   const ScopeExit stop([&]() noexcept { engine_.stop_leading(); });
   log_("'" + rival.from + "' shows another primary, which may have been promoted later. " + demote({}));
-  if (rival.standing.term > engine_.last().term) unrecorded_yield_ = {engine_.last(), rival.standing.term};
+  if (rival.latest_term() > engine_.last().term) unrecorded_yield_ = {engine_.last(), rival.latest_term()};
 }
 
 void LaggingHost::admit(const Name& standby) try {
@@ -139,12 +156,22 @@ void LaggingHost::found() {
   note_version(list.version());
 }
 
-// A standby records its promotion first, or files that were put back would deny it. A shut primary could free no room for that.
-std::string LaggingHost::promote(bool accepts_loss) {
+void LaggingHost::check_may_be_promoted(bool accepts_loss) {
   engine_.check_may_lead();
   engine_.settle();
   look();
   forget_failed_promotion();
+  machine_.check_may_be_promoted(state_, accepts_loss);
+}
+
+void LaggingHost::check_may_leave() {
+  look();
+  cluster::check_may_leave(state_);
+}
+
+// A standby records its promotion first, or files that were put back would deny it. A shut primary could free no room for that.
+std::string LaggingHost::promote(bool accepts_loss) {
+  check_may_be_promoted(accepts_loss);
   const HostList list = machine_.promote(state_, term_by_clock(), accepts_loss);
   const std::string bytes = encode(list, engine_.host_list_bytes_max());
   std::string text;
@@ -182,6 +209,7 @@ std::string LaggingHost::demote(const Name& successor) {
       successor.empty() ? std::nullopt : std::optional(machine_.name_successor(state_, successor));
   state_.leads = false;
   if (is_suspended()) {
+    engine_.shut_as_primary();
     record_.change([](HostRecord& record) { record.suspended_term.reset(); });
     engine_.allow_writes(false);  // so that they no longer wait
   } else {

@@ -1,5 +1,6 @@
 // A host of a cluster without etcd: it shows a HostMachine the database and the record, and does what that says.
-// Each write that the machine's rules rest on comes before the step that needs it, and if it fails, so does the step.
+// Each write that the machine's rules rest on comes before the step that needs it, and if it fails, so does the step. The one step that
+// waits for no disk is to shut a primary.
 #pragma once
 
 #include "host/real_engine.h"
@@ -18,7 +19,8 @@ class LaggingHost final : public RollCallHost {
   std::vector<std::string> addresses_to_ask(Time now) override {
     return machine_.addresses_to_ask(state_, now);
   }
-  void hear(const Answer& answer) override { machine_.hear(answer); }
+  uint64_t known_term() const override { return machine_.known_term(); }
+  void hear(const Answer& answer) override;
   void admit(const Name& standby) override;
 
   // Call it about once a tick. Says whether a roll call has just been passed.
@@ -28,15 +30,18 @@ class LaggingHost final : public RollCallHost {
   // These are as of the last `tend`.
   bool leads() const { return state_.leads; }
   bool is_successor() const { return machine_.is_successor(state_); }
-  std::optional<Name> silent_predecessor(Time since) const {
-    return machine_.silent_predecessor(state_, since);
+  std::set<std::string> other_addresses() const { return machine_.other_addresses(state_); }
+  std::string objection(bool accepts_loss, Time since) const {
+    return machine_.objection(state_, accepts_loss, since);
   }
   HostList hosts() const { return known_hosts(state_.list, state_.record, state_.last.term); }
   std::vector<std::string> problems(Time now) const { return machine_.problems(state_, now); }
   std::string obstacles(Time now) const { return machine_.obstacles(state_, now); }
 
-  void found();  // a new cluster, with an empty list
-  std::string promote(bool accepts_loss);
+  void found();                                   // a new cluster, with an empty list
+  void check_may_be_promoted(bool accepts_loss);  // as far as this host alone can tell
+  std::string promote(bool accepts_loss);         // after a roll call that has left no objection
+  void check_may_leave();
   // The successor may be empty. The protocol goes on leading until RealEngine::stop_leading, to send the last commits.
   std::string demote(const Name& successor);
   std::string remove(const std::string& name_or_address);
@@ -49,6 +54,7 @@ class LaggingHost final : public RollCallHost {
  private:
   void look();
   bool is_suspended() const;
+  void shut_if_in_doubt(const Answer& answer);
   void commit(const HostList& list);
   void note_own_change(const HostList& list);
   void note_version(uint64_t version);

@@ -40,11 +40,11 @@ void QuorumFounder::found(Etcd& etcd, uint64_t term_min) {
   etcd.create(record);
 }
 
-void QuorumFounder::force() {
+void QuorumFounder::force(uint64_t known_term) {
   engine_.check_may_lead();
   Etcd etcd(options_.etcd, engine_.database_id());
   if (etcd.find()) throw Refused("etcd has a quorum of this database, which this host is about to join");
-  found(etcd, term_by_clock());
+  found(etcd, std::max(term_by_clock(), known_term + 1));
 }
 
 }  // namespace wharf::cluster

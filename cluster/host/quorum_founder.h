@@ -15,7 +15,7 @@ class QuorumFounder {
   // It makes the record if this host is the primary and has just passed a roll call.
   bool tend(bool has_passed_roll_call, Time now);
   // Stores a record with this host as its only voter, whatever the others hold.
-  void force();
+  void force(uint64_t known_term);
   const std::string& obstacle() const { return obstacle_; }  // empty if etcd is ready for a record
 
  private:

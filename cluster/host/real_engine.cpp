@@ -235,7 +235,8 @@ std::string RealEngine::promote(uint64_t term, std::string_view host_list) {
 
 void RealEngine::stop_writers() {
   if (!allows_writes()) fail(Errc::invalid_argument, path_, "is not the primary");
-  is_draining_ = true;
+  is_draining_ = is_handing_over_ = true;
+  shut_as_primary();
   replica_.value().allow_writes(false);
   confirm_all();
 }
@@ -252,6 +253,11 @@ bool RealEngine::may_be_replaced() const {
   if (!replica_) return false;
   return replica_->mode() == NodeMode::shut_primary ||
          (is_draining_ && !has_quorum() && !replica_->is_opened_as_primary());
+}
+
+// A primary that is shut lets its standbys go, or their answers to its roll call would say that they have a primary.
+bool RealEngine::keeps_links(uint64_t term) const {
+  return term >= known_term_ && (is_handing_over_ || !may_be_replaced());
 }
 
 // Where standbys may lag, they are sent only what is confirmed.

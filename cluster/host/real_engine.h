@@ -67,16 +67,20 @@ class RealEngine final : public Engine {
   void check_may_lead() const;
   void settle();  // syncs and confirms all that a standby has
   std::string promote(uint64_t term, std::string_view host_list);
-  // Stops the writers for good. The protocol goes on leading until `stop_leading`, so that it can send the last commits.
+  // Shuts the host, and then stops the writers for good. The protocol goes on leading until `stop_leading`, so that it can send the last commits.
   void stop_writers();
   uint64_t stream_end() const { return replica_.value().last().number; }
-  void stop_leading() { is_draining_ = false; }
+  void stop_leading() { is_draining_ = is_handing_over_ = false; }
   // The first durably holds the writers of a primary, which leads on as after `stop_writers`. The second takes that back, in the same term.
   void suspend();
   void resume() { replica_.value().confirm_alone_again(); }
   bool confirms_alone() const { return replica_ && replica_->confirms_alone(); }
   bool is_open() const { return replica_ && replica_->is_opened_as_primary(); }
   void open_as_primary() { replica_.value().open_as_primary(); }
+  // These three use only memory. After the last, this host has no link with a primary of an earlier term.
+  void shut_as_primary() { replica_.value().shut_as_primary(); }
+  uint64_t term() const { return replica_.value().term(); }
+  void note_known_term(uint64_t term) { known_term_ = term; }
   // As in Replica.
   std::string host_list() { return replica_.value().host_list(); }
   size_t host_list_bytes_max() const;
@@ -99,6 +103,7 @@ class RealEngine final : public Engine {
   void note_lost_link() override;
   bool takes_writes() const override { return replica_ && replica_->takes_writes(); }
   bool may_be_replaced() const override;
+  bool keeps_links(uint64_t term) const override;
   void end_fallback() override { end_fallback_(); }
   std::optional<CopyPart> read_copy(const Name& standby, const CopyWish& wish, size_t bytes_max) override;
   std::optional<CopyPart> read_copy_ahead(const Name& standby) override;
@@ -141,6 +146,8 @@ class RealEngine final : public Engine {
   std::optional<uint64_t> log_keep_bytes_;
   bool has_quorum_ = false;
   bool is_draining_ = false;
+  bool is_handing_over_ = false;  // it drains after `stop_writers`
+  uint64_t known_term_ = 0;
   bool has_lost_link_ = false;  // as a primary, since it last began a term for that
   platform::Nanos next_renewal_ = INT64_MIN;
   std::function<void()> end_fallback_ = [] {};

@@ -9,6 +9,7 @@
 #include "host/fork.h"
 #include "host/glance.h"
 #include "host/inquiry.h"
+#include "host/promotion_roll_call.h"
 #include "host/rights.h"
 
 namespace wharf::cluster {
@@ -146,7 +147,7 @@ Service::Service(ServiceOptions options)
 
 void Service::claim_name() {
   if (has_claimed_name_) return;
-  state_dir_.claim_name(options_.relay.name, options_.relay.address);
+  state_dir_.claim_name(options_.relay.name, options_.relay.address, options_.relay.key_file);
   has_claimed_name_ = true;
 }
 
@@ -223,6 +224,7 @@ void Service::join_a_rivals_quorum() {
   if (!rival || !engine_.allows_writes()) return;
   if (!shows_quorum(options_for_database(options_.relay, engine_.database_id()), *rival))
     throw Refused("'" + rival->from + "' has a primary of its own; demote this host, or that primary");
+  engine_.shut_as_primary();
   options_.relay.log("'" + rival->from + "' is in a quorum of this database, so this host joins that");
   lagging_.note_suspension();
   take_up_etcd(etcd_urls_of(*rival), engine_.database_id());
@@ -297,6 +299,7 @@ void Service::run() {
     const Time now = steady_now();
     if (now < look_at) continue;
     look_at = now + Settings().tick() / 2;
+    put_up_with([&] { join_a_rivals_quorum(); });
     put_up_with([&] { tend_lagging(now); });
     put_up_with([&] { tend_nonces(); });
     put_up_with([&] { observer_.look(now); });
@@ -306,7 +309,6 @@ void Service::run() {
     put_up_with([&] { relay_.share(observer_.condition(mode_, probe_.failure())); });
     put_up_with([&] { admin_socket_.serve(std::bind_front(&Service::answer, this), now); });
     put_up_with([&] { enrol_if_due(now); });
-    put_up_with([&] { join_a_rivals_quorum(); });
     put_up_with([&] { mark_term_once(); });
     put_up_with([&] { fallback_.tend(relay_, now); });
     // Otherwise the two would keep ending each other's sessions.
@@ -410,7 +412,7 @@ std::string Service::answer(const std::string& request, bool is_trusted) try {
   const std::string argument = request.substr(std::min(verb.size() + 1, request.size()));
   if (verb != order::demote && relay_.meets_other_version())
     throw Refused("a host of another release is still there, and may be the primary; upgrade it first");
-  if (request == order::peers) return order::done + describe_peers(relay_);
+  if (request == order::greet_peers) return order::done + greet_peers(relay_, [this] { relay_.turn(); });
   if (request == order::check_forwarding) {
     check_forwarding();
     return {order::done};
@@ -446,35 +448,34 @@ void Service::check_forwarding() const {
   }
 }
 
-// A switch may have been called off while this host was away, and its files would not show that.
-void Service::await_predecessor() {
-  const Time since = steady_now();
-  for (tend_lagging(since); lagging_.is_successor(); tend_lagging(steady_now())) {
-    const std::optional<Name> silent = lagging_.silent_predecessor(since);
-    if (!silent) return;
-    if (steady_now() > since + drain_max)
-      throw Refused(
-          "'" + *silent +
-          "' does not confirm that it is still a standby, so it may have commits that this host lacks. "
-          "Start its relay, or give --accept-loss, which loses nothing if no host was promoted since");
+void Service::check_hears_no_primary() const {
+  if (!relay_.has_primary()) return;
+  const Name primary = relay_.node().status().primary;
+  throw Refused("the primary " + (primary.empty() ? "" : "'" + primary + "' ") +
+                "is still there; run `wharf cluster demote` on it first");
+}
+
+void Service::take_roll_call(bool accepts_loss) {
+  if (accepts_loss && !lagging_.is_successor()) check_hears_no_primary();
+  lagging_.check_may_be_promoted(accepts_loss);
+  PromotionRollCall(relay_.options(), lagging_.other_addresses(), accepts_loss, [this] {
     relay_.turn();
-  }
+    tend_lagging(steady_now());
+  }).take(lagging_);
+  if (enrolment_) throw Refused("this host has joined a quorum meanwhile; see `wharf cluster status`");
+  if (!lagging_.is_successor()) check_hears_no_primary();
 }
 
 std::string Service::promote(bool accepts_loss) {
   while (engine_.is_installing()) relay_.turn();
-  const Status status = relay_.node().status();
-  if (accepts_loss && !lagging_.is_successor() && status.role == Role::standby &&
-      steady_now() - status.heard_at < options_.silence)
-    throw Refused("the primary '" + status.primary +
-                  "' is still there; run `wharf cluster demote` on it first");
+  if (founder_ && !accepts_loss)
+    throw Refused("this would found a quorum without the other hosts; give --accept-loss");
+  take_roll_call(accepts_loss);
   if (founder_) {
-    if (!accepts_loss) throw Refused("this would found a quorum without the other hosts; give --accept-loss");
-    founder_->force();
+    founder_->force(lagging_.known_term());
     put_up_with([&] { take_up_etcd({}, engine_.database_id()); });  // or else once it finds the record
     return "This host has founded the quorum, and takes commits once a second host has joined.";
   }
-  if (!accepts_loss) await_predecessor();
   std::string text = lagging_.promote(accepts_loss);
   try {
     relay_.ring();

@@ -52,7 +52,8 @@ class Service {
   HostReport report();
   void check_forwarding() const;
   std::string promote(bool accepts_loss);
-  void await_predecessor();
+  void check_hears_no_primary() const;
+  void take_roll_call(bool accepts_loss);
   std::string demote(const Name& successor);
   void put_up_with(const std::function<void()>& work);
 
@@ -87,7 +88,7 @@ class Service {
 namespace order {
 inline constexpr const char* status = "status";
 inline constexpr const char* promote = "promote";
-inline constexpr const char* peers = "peers";  // these two are for host/forced_promotion.h
+inline constexpr const char* greet_peers = "greet-peers";  // these two are for host/forced_promotion.h
 inline constexpr const char* step_aside = "step-aside";
 inline constexpr const char* take_over = "take-over";  // a promotion that must lose nothing
 inline constexpr const char* demote = "demote";        // with a space and the successor, if there is one

@@ -65,10 +65,12 @@ bool StateDirectory::try_lock() {
   return true;
 }
 
-void StateDirectory::claim_name(const Name& name, const std::string& address) const {
+void StateDirectory::claim_name(const Name& name, const std::string& address,
+                                const std::string& key_file) const {
   record_.change([&](HostRecord& record) {
     record.name = name;
     record.address = address;
+    record.key_file = key_file.empty() ? key_file : fs::absolute(key_file).string();
   });
   remove_old_notes(directory_);
 }

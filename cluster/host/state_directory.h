@@ -24,7 +24,7 @@ class StateDirectory {
   bool is_new() const { return is_new_; }  // whether try_lock had to make the directory
   // Stores the record, after which no program creates a database at that name. Any database there must have been opened as
   // a member, since the notes go that held an older release's primary.
-  void claim_name(const Name& name, const std::string& address) const;
+  void claim_name(const Name& name, const std::string& address, const std::string& key_file = {}) const;
 
   RecordFile& record() const { return record_; }
 

@@ -32,11 +32,17 @@ struct Greeting {
   Standing standing{};       // all zeros if etcd elects the primary
   std::string etcd;          // its URLs, with commas between them, if that elects the primary instead
   bool has_primary = false;  // it leads a quorum, or has lately heard the primary that it follows
-  uint64_t last_term = 0;    // of its log; 0 if it has none
+  uint64_t last_term = 0;  // of its log, or 0. Without etcd, the latest that it has heard of if that is later
   uint64_t message_kinds = std::variant_size_v<Message>;
 
   bool operator==(const Greeting&) const = default;
 };
+
+// `dialled` is empty if the other end dialled.
+inline Answer answer_in(const Greeting& theirs, const std::string& dialled, Time asked_at) {
+  return {theirs.from, theirs.address,     dialled,         theirs.standing, !theirs.etcd.empty(),
+          asked_at,    theirs.has_primary, theirs.last_term};
+}
 
 // Everything here throws Refused, naming the cause.
 void append_frame(std::string& stream, const Greeting& greeting);

@@ -301,8 +301,11 @@ Standing Relay::standing() const {
 
 bool Relay::has_primary() const {
   if (!fixed_) return elected_ && elected_->has_primary(steady_now());
-  const Status status = fixed_->status();
-  return status.role == Role::standby && steady_now() - status.heard_at < options_.settings.silence;
+  // A primary sends no commit to a host that has parted from it, and only Pings while its disk holds it up.
+  return !leads_alone() && std::ranges::any_of(links_, [&](const Link& link) {
+    return link.has_greeted && !link.is_closed &&
+           steady_now() - std::max(link.heard_at, link.round_trip_at) < options_.settings.silence;
+  });
 }
 
 void Relay::add_link(Descriptor socket, const Name& peer, const std::string& address) {
@@ -314,6 +317,7 @@ void Relay::add_link(Descriptor socket, const Name& peer, const std::string& add
                     .standing = standing(),
                     .has_primary = has_primary(),
                     .last_term = engine_.last().term};
+  if (fixed_ && host_ != nullptr) greeting.last_term = std::max(greeting.last_term, host_->known_term());
   for (const std::string& url : options_.etcd.endpoints)
     greeting.etcd += (greeting.etcd.empty() ? "" : ",") + url;
   const auto connection = std::make_shared<SharedConnection>(tls_, std::move(socket), greeting,
@@ -364,17 +368,16 @@ Time Relay::protocol_now() {
 
 void Relay::pass_round_trips(Link& link) {
   if (!link.has_greeted || link.is_closed) return;
-  for (const Time time : link.connection->take_round_trips()) participant_->note_round_trip(link.peer, time);
+  for (const Time time : link.connection->take_round_trips())
+    participant_->note_round_trip(link.peer, link.round_trip_at = time);
 }
 
 // Where it says no without a cause, our greeting has told the peer why.
 bool Relay::is_of_our_kind(const Link& link, const Greeting& theirs) {
   const bool leads = leads_alone();
   if (theirs.from == an_inquirer) return false;
-  if (fixed_ && host_ != nullptr && !is_fallback(theirs.from)) {
-    host_->hear({theirs.from, theirs.address, link.was_dialled ? link.address : "", theirs.standing,
-                 !theirs.etcd.empty(), link.made_at, theirs.has_primary});
-  }
+  if (fixed_ && host_ != nullptr && !is_fallback(theirs.from))
+    host_->hear(answer_in(theirs, link.was_dialled ? link.address : "", link.made_at));
   if (leads && link.looks_for_rival && !theirs.etcd.empty()) rival_ = theirs;
   if (link.looks_for_rival || (theirs.to == the_primary && theirs.standing.leads)) return false;
   std::erase_if(shunned_until_, [](const auto& each) { return steady_now() >= each.second; });

@@ -82,6 +82,7 @@ class Relay {
   const RelayOptions& options() const { return options_; }
   const Record* record() const { return elected_ ? &elected_->record() : nullptr; }
   const Participant& node() const { return *participant_; }
+  bool has_primary() const;  // as in Greeting
   bool has_somewhere_to_join() const;
   // Whether it has lately refused a relay of another release, which may be a primary.
   bool meets_other_version() const;
@@ -100,6 +101,7 @@ class Relay {
     std::string refusal{};     // by the peer, which may be why it closes the link
     bool has_greeted = false;  // and so the node knows of it
     Time heard_at{};
+    Time round_trip_at{};  // of a Ping
     bool is_ready = true;
     bool has_more = false;  // that may have been read from the socket already
     bool is_closed = false;
@@ -123,7 +125,6 @@ class Relay {
   bool is_of_our_kind(const Link& link, const Greeting& theirs);
   void admit(Link& link, const Greeting& theirs);
   Standing standing() const;
-  bool has_primary() const;
   [[noreturn]] static void turn_away(Link& link, const std::string& cause);
   void carry_out(const Output& output);
   Link* link_to(const Name& peer);

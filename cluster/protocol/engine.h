@@ -59,6 +59,8 @@ class Engine {
   virtual bool takes_writes() const = 0;
   // A primary of lagging standbys releases no reader, here or on a standby, while this holds.
   virtual bool may_be_replaced() const { return false; }
+  // Without etcd, whether the links of that term's primary may go on, at either end.
+  virtual bool keeps_links(uint64_t /*term*/) const { return true; }
   // Once this has returned, no fallback sender that was running confirms a commit or releases a reader, wherever it was paused.
   virtual void end_fallback() = 0;
 

@@ -26,6 +26,10 @@ Output FixedNode::step(Time now) {
   const Context context = context_at(now);
   tend_installation(context, follower_ ? follower_->primary() : Name());
   take_role(context);
+  if ((leader_ && !engine_->keeps_links(leader_->first().term)) ||
+      (follower_ && !engine_->keeps_links(follower_->term()))) {
+    for (const Name& peer : links_.peers()) hang_up(peer);
+  }
   for (const Name& peer : links_.peers()) close_if_silent(context, peer);
   links_.send_pulses(context, only_stance);
   if (leader_) leader_->step(context, links_, true);
@@ -64,6 +68,8 @@ void FixedNode::dispatch(const Context& context, const Name& peer, const Message
     throw Refused("it sends as a primary, and this host is one too");
   }
   if (const auto* append = std::get_if<Append>(&message)) {
+    if (!engine_->keeps_links(append->term))
+      throw Refused("another host was promoted after '" + peer + "', so this one no longer follows that");
     if (!follower_) {
       follower_.emplace(context, peer, *append);
       context.note("following '" + peer + "'");

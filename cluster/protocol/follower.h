@@ -28,6 +28,7 @@ class Follower {
   bool has_caught_up(const Engine& engine) const;
   void step(const Context& context, bool sure, bool linked);
 
+  uint64_t term() const { return term_; }
   const Name& primary() const { return primary_; }
   bool needs_copy() const { return matched_.number < copy_needed_to_; }
   bool is_on_primarys_branch() const { return matched_.term == term_; }  // so this term undoes nothing more

@@ -94,14 +94,16 @@ ListedHost* HostList::find(const Name& name) {
   return const_cast<ListedHost*>(std::as_const(*this).find(name));
 }
 
+// Several hosts may have had one address in turn.
 void HostList::mark_lost(const std::string& name_or_address) {
-  const auto found = std::ranges::find(hosts, name_or_address, &ListedHost::address);
   if (ListedHost* host = find(name_or_address)) {
     host->state = State::lost;
-  } else if (found != hosts.end()) {
-    found->state = State::lost;
-  } else {
-    hosts.push_back({"", name_or_address, State::lost});
+    return;
+  }
+  if (std::ranges::count(hosts, name_or_address, &ListedHost::address) == 0)
+    hosts.push_back({"", name_or_address});
+  for (ListedHost& host : hosts) {
+    if (host.address == name_or_address) host.state = State::lost;
   }
 }
 

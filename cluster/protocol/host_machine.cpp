@@ -39,6 +39,7 @@ std::string flaw_in(const Answer& answer, const HostState& state, const HostList
   const bool is_stranger = list.is_stored() && !list.has_peer(answer.from);
   if (answer.is_in_quorum) return "is in a quorum of this database";
   if (theirs.leads) return "has yet to step down";
+  if (answer.known_term > state.last.term) return "has heard of a later primary";
   if (answer.has_primary && !state.is_open && theirs.term == state.last.term)
     return "follows another copy of this primary";  // since a shut one serves nobody
   if (!theirs.is_sure && !is_stranger) return "has an empty disk, or one that may have been put back";
@@ -47,7 +48,42 @@ std::string flaw_in(const Answer& answer, const HostState& state, const HostList
   return is_behind ? "" : "has commits that this host lacks";
 }
 
+// A relay may have been left running after its quorum had ended, and the database gone on without it.
+bool shows_live_quorum(const Answer& answer, const HostList& list) {
+  return answer.is_in_quorum &&
+         (answer.has_primary || answer.known_term == 0 || !list.has_replaced(answer.known_term));
+}
+
+// A primary that is shut may open at any moment, unless it was replaced.
+std::string sign_of_primary(const Answer& answer, const HostState& state, const HostList& list) {
+  const Standing& theirs = answer.standing;
+  const std::string who = "'" + answer.from + "'";
+  if (shows_live_quorum(answer, list))
+    return who + " is in a quorum of this database, which this host can join";
+  const bool was_replaced = answer.known_term > theirs.term || list.has_replaced(theirs.term);
+  if (theirs.leads && (theirs.is_open || !was_replaced))
+    return "the primary " + who + " is still there; run `wharf cluster demote` on it first";
+  if (answer.has_primary && !state.status.standbys.contains(answer.from))
+    return who + " still hears a primary; run `wharf cluster demote` on that first";
+  return {};
+}
+
 }  // namespace
+
+void check_may_leave(const HostState& state) {
+  if (was_put_back(state))
+    throw Refused(
+        "this host's files are older than some that it has had, so they may not list every host; start its "
+        "relay with all of them in --join, and see `wharf cluster status`");
+  std::vector<std::string> others;
+  for (const ListedHost& host : hosts_of(state).hosts) {
+    if (!host.is_lost() && host.state != State::primary && host.name != state.record.name)
+      others.push_back(host.name);
+  }
+  if (!others.empty())
+    throw Refused("only a cluster's last host can leave it, and these may have been promoted: " +
+                  joined(others) + ". If they were not, run `wharf cluster remove` here for each");
+}
 
 HostList known_hosts(const std::optional<HostList>& stored, const HostRecord& record, uint64_t term) {
   HostList list = stored.value_or(HostList{.term = term, .past = {}, .hosts = {}});
@@ -64,10 +100,16 @@ HostList known_hosts(const std::optional<HostList>& stored, const HostRecord& re
 void HostMachine::hear(const Answer& answer) {
   if (answer.from != options_.name || answer.standing.leads) by_name_[answer.from] = answer;
   if (!answer.dialled.empty()) by_address_[answer.dialled] = answer;
+  if (answer.latest_term() > known_term()) newest_ = answer;
+}
+
+bool HostMachine::is_in_doubt(const HostState& state, const Answer& last) const {
+  const HostList list = hosts_of(state);
+  return later_primary(state, list) != nullptr || shows_live_quorum(last, list);
 }
 
 HostActions HostMachine::step(const HostState& state, Time now) {
-  if (!started_at_) started_at_ = now;
+  has_stepped_ = true;
   HostActions actions;
   HostList list = hosts_of(state);
   // Only an open primary lets a standby follow, so whatever this host had before no longer matters.
@@ -89,9 +131,9 @@ HostActions HostMachine::step(const HostState& state, Time now) {
 // unless it knows that it took that one's place.
 const Answer* HostMachine::later_primary(const HostState& state, const HostList& list) const {
   const uint64_t own = state.last.term;
+  if (known_term() > own) return &newest_;
   for (const auto& [name, answer] : by_name_) {
     const Standing& theirs = answer.standing;
-    if (theirs.term > own) return &answer;
     if (name == options_.name && state.is_open && !theirs.is_open)
       continue;  // a copy of this host, which gives way
     if (theirs.leads && !list.has_replaced(theirs.term) && (theirs.term == own || called_term_ != own))
@@ -101,27 +143,25 @@ const Answer* HostMachine::later_primary(const HostState& state, const HostList&
 }
 
 // Each host that has given no sound answer since that time, by its name or else its address, and any flaw in its answer.
-std::vector<std::string> HostMachine::missing(const HostState& state, const HostList& list, Time since,
-                                              Time now) const {
+std::vector<std::string> HostMachine::missing(const HostState& state, const HostList& list,
+                                              Time since) const {
   std::vector<std::string> found;
-  const auto judge = [&](const std::string& who, const auto& answers, bool may_be_silent) {
+  const auto judge = [&](const std::string& who, const auto& answers) {
     const auto answer = answers.find(who);
     if (answer == answers.end() || answer->second.asked_at < since) {
-      if (!may_be_silent) found.push_back(who);
+      found.push_back(who);
     } else if (const std::string flaw = flaw_in(answer->second, state, list); !flaw.empty()) {
       found.push_back(who + " (which " + flaw + ")");
     }
   };
   const auto is_other = [&](const ListedHost& host) { return host.name != options_.name; };
   for (const ListedHost& host : list.hosts) {
-    if (is_other(host) && !host.is_lost()) judge(host.name, by_name_, false);
+    if (is_other(host) && !host.is_lost()) judge(host.name, by_name_);
   }
-  // A new cluster has nobody who could have been promoted, and its standbys' relays need not be up yet.
-  const bool is_new = list.is_stored() && list.past.empty() && std::ranges::none_of(list.hosts, is_other);
-  const bool has_waited = now - started_at_.value_or(now) >= options_.settings.silence;
+  // Even a list that names nobody proves nothing, since the whole machine may have been put back to when it was made.
   for (const std::string& address : options_.join) {
     if (!is_own(address) && std::ranges::count(list.hosts, address, &ListedHost::address) == 0)
-      judge(address, by_address_, is_new && has_waited);
+      judge(address, by_address_);
   }
   return found;
 }
@@ -131,8 +171,14 @@ std::string HostMachine::obstacles(const HostState& state, Time now) const {
   if (was_put_back(state)) return "its files are older than some that it has had";
   if (!list.is_stored() && list.hosts.empty() && !joins_another())
     return "its files are from before release 0.8 and name no other host, so give its relay --join";
-  const std::vector<std::string> names = missing(state, list, now - options_.settings.link_timeout, now);
-  return names.empty() ? "" : "it waits for " + joined(names);
+  const Time since = now - options_.settings.link_timeout;
+  if (const std::vector<std::string> names = missing(state, list, since); !names.empty())
+    return "it waits for " + joined(names);
+  for (const auto& [name, answer] : by_name_) {
+    if (answer.asked_at >= since && shows_live_quorum(answer, list))
+      return "'" + name + "' is in a quorum of this database";
+  }
+  return {};
 }
 
 // A host may be promoted after it has answered, while another is awaited. So all answer again once the last has.
@@ -142,7 +188,7 @@ bool HostMachine::passes_roll_call(const HostState& state, const HostList& list,
     return false;
   }
   if (!all_answered_at_) all_answered_at_ = now;
-  if (!missing(state, list, *all_answered_at_, now).empty()) return false;
+  if (!missing(state, list, *all_answered_at_).empty()) return false;
   all_answered_at_.reset();
   return true;
 }
@@ -151,13 +197,18 @@ std::vector<std::string> HostMachine::addresses_to_ask(const HostState& state, T
   if (!state.leads || now < ask_at_) return {};
   const bool is_awaited = !state.is_open || state.record.seeks_quorum;
   ask_at_ = now + options_.settings.heartbeat * (is_awaited ? 1 : heartbeats_between_looks);
+  const std::set<std::string> addresses = other_addresses(state);
+  return {addresses.begin(), addresses.end()};
+}
+
+std::set<std::string> HostMachine::other_addresses(const HostState& state) const {
   std::set addresses(options_.join.begin(), options_.join.end());
   for (const ListedHost& host : hosts_of(state).hosts) {
     if (host.name != options_.name && !host.address.empty() && !host.is_lost())
       addresses.insert(host.address);
   }
   addresses.erase(options_.address);
-  return {addresses.begin(), addresses.end()};
+  return addresses;
 }
 
 bool HostMachine::is_sure(const HostState& state) {
@@ -194,7 +245,7 @@ HostList HostMachine::brought_up_to_date(const HostState& state, HostList list) 
       host.state = State::standby;
     }
     // A command in the relay's place takes no step, and does not know --join.
-    if (!started_at_ || host.is_lost() || host.address.empty() || is_to_join(host.address)) continue;
+    if (!has_stepped_ || host.is_lost() || host.address.empty() || is_to_join(host.address)) continue;
     if (host.name == options_.name) host.address = options_.address;
     for (const auto& [address, answer] : by_address_) {
       if (answer.from == host.name && is_to_join(address)) host.address = address;
@@ -243,12 +294,7 @@ std::vector<std::string> HostMachine::problems(const HostState& state, Time now)
 
 std::optional<HostList> HostMachine::admit(const HostState& state, const Name& standby) {
   HostList list = hosts_of(state);
-  if (!state.leads || !state.is_open) {
-    // A host that follows counts as sure again, and this one may have been replaced since it stepped down.
-    if (list.is_stored() && list.has_peer(standby) && by_name_.at(standby).standing.is_sure)
-      return std::nullopt;
-    throw Refused("the primary has stepped down, and takes no new standby");
-  }
+  if (!state.leads || !state.is_open) throw Refused("the primary has stepped down, and takes no new standby");
   list = brought_up_to_date(state, std::move(list));
   const std::string& address = by_name_.at(standby).address;
   if (!list.has_peer(standby)) {
@@ -266,21 +312,31 @@ std::optional<HostList> HostMachine::admit(const HostState& state, const Name& s
 
 bool HostMachine::is_successor(const HostState& state) const {
   const ListedHost* own = state.list ? state.list->find(options_.name) : nullptr;
-  const auto is_later = [&](const auto& each) { return each.second.standing.term > state.last.term; };
   return own != nullptr && own->state == State::successor && is_sure(state) &&
-         std::ranges::none_of(by_name_, is_later);
+         known_term() <= state.last.term;
 }
 
-std::optional<Name> HostMachine::silent_predecessor(const HostState& state, Time since) const {
-  for (const ListedHost& host : hosts_of(state).hosts) {
-    if (host.state != State::primary) continue;
-    const auto found = by_name_.find(host.name);
-    if (found == by_name_.end()) return host.name;
-    const Standing& theirs = found->second.standing;
-    if (found->second.asked_at < since || theirs.leads || !theirs.is_sure || theirs.term != state.last.term)
-      return host.name;
+// A switch may have been called off while the successor was away, or any other host promoted, and its files would not show that.
+std::string HostMachine::objection(const HostState& state, bool accepts_loss, Time since) const {
+  const HostList list = hosts_of(state);
+  for (const auto& [name, answer] : by_name_) {
+    if (answer.asked_at < since) continue;
+    if (std::string sign = sign_of_primary(answer, state, list); !sign.empty()) return sign;
   }
-  return std::nullopt;
+  if (accepts_loss) return {};
+  // A successor is sure of its files, so they list every host that could have been promoted.
+  for (const ListedHost& host : list.hosts) {
+    if (host.name == options_.name || host.is_lost()) continue;
+    const auto found = by_name_.find(host.name);
+    const bool is_silent = found == by_name_.end() || found->second.asked_at < since;
+    const std::string flaw = is_silent ? "does not answer" : flaw_in(found->second, state, list);
+    if (flaw.empty()) continue;
+    return "'" + host.name + "' does not confirm that it is still a standby, since it " + flaw +
+           ". So it may have commits that this host lacks. Start its relay, or give --accept-loss, which "
+           "loses "
+           "nothing if no host was promoted since";
+  }
+  return {};
 }
 
 bool HostMachine::knows_of(const HostState& state, const std::string& name_or_address) const {
@@ -292,7 +348,12 @@ bool HostMachine::knows_of(const HostState& state, const std::string& name_or_ad
          (options_.join.empty() && name_or_address.find(':') != std::string::npos);
 }
 
-void HostMachine::check_may_be_promoted(const HostState& state, const HostList& list) const {
+void HostMachine::check_may_be_promoted(const HostState& state, bool accepts_loss) const {
+  if (!accepts_loss && !is_successor(state))
+    throw Refused(
+        "any commit that has not reached this host would be lost; if you accept that, give --accept-loss. To "
+        "lose nothing, run `wharf cluster demote --to` with this host's name on the primary first");
+  const HostList list = hosts_of(state);
   if (was_put_back(state) && !joins_another())
     throw Refused(
         "this host's files are older than some that it has had, so they may not list every host; start its "
@@ -312,18 +373,13 @@ void HostMachine::check_may_be_promoted(const HostState& state, const HostList& 
 }
 
 HostList HostMachine::promote(const HostState& state, uint64_t term_min, bool accepts_loss) {
-  if (!accepts_loss && !is_successor(state))
-    throw Refused(
-        "any commit that has not reached this host would be lost; if you accept that, give --accept-loss. To "
-        "lose nothing, run `wharf cluster demote --to` with this host's name on the primary first");
-  HostList list = hosts_of(state);
-  check_may_be_promoted(state, list);
-  list = brought_up_to_date(state, std::move(list));
-  list.term = std::max({term_min, list.version() + 1, version_had(state).value_or(0) + 1});
-  for (const auto& [name, answer] : by_name_) list.term = std::max(list.term, answer.standing.term + 1);
+  check_may_be_promoted(state, accepts_loss);
+  HostList list = brought_up_to_date(state, hosts_of(state));
+  list.term = std::max({term_min, list.version() + 1, version_had(state).value_or(0) + 1, known_term() + 1});
   list.changes = 1;
   list.add_past(state.last.term);
   for (const auto& [name, answer] : by_name_) list.add_past(answer.standing.term);
+  list.add_past(known_term());
   called_term_ = list.term;
   ask_at_ = {};
   return list;

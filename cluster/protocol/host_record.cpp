@@ -94,6 +94,7 @@ void parse(const Words& words, std::map<Name, std::string>& hosts) {
 void for_each_field(auto& record, const auto& visit) {
   visit("name", record.name);
   visit("address", record.address);
+  visit("key-file", record.key_file);
   visit("list-version", record.list_version);
   visit("path-checksum", record.path_checksum);
   visit("lost", record.lost);

@@ -35,6 +35,7 @@ struct HostRecord {
 
   Name name;  // these two are empty until a relay has run
   std::string address;
+  std::string key_file;  // its last relay's, with which a command asks the other hosts in the relay's place
 
   // The version of the host list that its files have had. Files with a lower one were put back. None until it has led or followed.
   std::optional<uint64_t> list_version;

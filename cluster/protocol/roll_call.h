@@ -1,6 +1,7 @@
 // What the hosts of a cluster without etcd tell each other as they greet, and what a relay's loop does with that.
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "protocol/context.h"
@@ -25,7 +26,10 @@ struct Answer {
   Standing standing;
   bool is_in_quorum = false;
   Time asked_at{};           // when the connection was made
-  bool has_primary = false;  // it follows one, and has lately heard it
+  bool has_primary = false;  // it has a link to one, which has lately shown a sign of life
+  uint64_t known_term = 0;   // the latest that it has heard of, which need not be its own
+
+  uint64_t latest_term() const { return std::max(standing.term, known_term); }
 };
 
 // The host, as the loop sees it.
@@ -33,7 +37,8 @@ class RollCallHost {
  public:
   virtual ~RollCallHost() = default;
 
-  virtual Standing standing() const = 0;                            // but for `leads`, which the loop knows
+  virtual Standing standing() const = 0;  // but for `leads`, which the loop knows
+  virtual uint64_t known_term() const = 0;
   virtual std::vector<std::string> addresses_to_ask(Time now) = 0;  // each is greeted once, and left
   virtual void hear(const Answer& answer) = 0;
   // Before a standby's link to this open primary carries anything. Throws Refused.

@@ -17,9 +17,17 @@ constexpr uint64_t range_of(Opened how) {
 }  // namespace
 
 RelayLock::~RelayLock() {
-  if (taken_ == 0) return;
-  unrecorded("the handle's close drops it too",
-             [&] { main_.unlock(range_of(Opened::as_primary), 2 * range_bytes); });
+  drop(Opened::as_primary);
+  drop(Opened::in_quorum);
+}
+
+void RelayLock::drop(Opened how) noexcept {
+  const auto flag = static_cast<uint32_t>(how);
+  if ((taken_ & flag) == 0) return;
+  unrecorded("the next call tries again, and the handle's close drops it too", [&] {
+    main_.unlock(range_of(how), range_bytes);
+    taken_ &= ~flag;
+  });
 }
 
 void RelayLock::take(Opened how) {

@@ -1,7 +1,7 @@
 // How an onlooker, who cannot see the shared memory, learns that a member's session is open (shared/node.h). The relay holds a byte
 // lock on the main file for each way in which it has opened that. The lock is exclusive, so only a writer of the file can take it.
 //
-// The relay takes the lock before it opens the session. It goes with the relay, and onlookers then take the session for shut.
+// The relay takes the lock before it opens the session. It goes with the relay, or as that shuts the session, and onlookers then take the session for shut.
 #pragma once
 
 #include "platform/file.h"
@@ -17,6 +17,7 @@ class RelayLock {
   ~RelayLock();
 
   void take(Opened how);  // if another program's lock is in the way, the next call tries again
+  void drop(Opened how) noexcept;
   static bool is_held(const platform::File& main, Opened how);
 
  private:

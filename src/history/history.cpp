@@ -14,7 +14,8 @@ History::History(const Region& region, Pages pages, bool may_lack_some,
       ordered_pages_(std::move(ordered_pages)),
       ordered_(region->log.indexed.point()),
       tag_(region->history.epoch.load()),
-      was_renewed_(region->history.was_renewed.load() != 0) {}
+      was_renewed_(region->history.was_renewed.load() != 0),
+      was_shut_(node_mode(region) == NodeMode::shut_primary) {}
 
 // Of a lone database. The commit that began an epoch may not be durable yet.
 PageReader& History::newest_pages() const {
@@ -180,17 +181,24 @@ Finding History::unless_other_nonce(const Finding& found,
   return {Fate::absent};
 }
 
+// A primary that is shut may have been replaced, and what it lacks may then be its successor's.
+Finding History::unless_shut(const Finding& found) const {
+  if (!was_shut_ || found.fate == Fate::confirmed || found.fate == Fate::pending) return found;
+  return {Fate::pending, confirmed(region_).position + 1, ordered_.position};
+}
+
 Finding History::find(Point point) const {
-  const Finding found = find_by_epoch(point);
+  const Finding found = unless_shut(find_by_epoch(point));
   if (found.point.epoch == point.epoch) return found;
-  return unless_other_nonce(found,
-                            [&](tree::Nonce nonce) { return (found.point.epoch ^ nonce) == point.epoch; });
+  return unless_shut(unless_other_nonce(
+      found, [&](tree::Nonce nonce) { return (found.point.epoch ^ nonce) == point.epoch; }));
 }
 
 Finding History::find_token(uint64_t token, bool is_own) const {
-  const Finding found = find_token_by_epoch(token);
+  const Finding found = unless_shut(find_token_by_epoch(token));
   if (is_own || token_of(found.point, 0) == token) return found;
-  return unless_other_nonce(found, [&](tree::Nonce nonce) { return token_of(found.point, nonce) == token; });
+  return unless_shut(
+      unless_other_nonce(found, [&](tree::Nonce nonce) { return token_of(found.point, nonce) == token; }));
 }
 
 Finding History::find_by_epoch(Point point) const {

@@ -77,6 +77,7 @@ class History {
  private:
   std::optional<tree::Nonce> nonce_of(CommitNumber commit) const;
   Finding unless_other_nonce(const Finding& found, const std::function<bool(tree::Nonce)>& fits) const;
+  Finding unless_shut(const Finding& found) const;
   Finding find_by_epoch(Point point) const;
   Finding find_token_by_epoch(uint64_t token) const;
   PageReader& newest_pages() const;
@@ -96,6 +97,7 @@ class History {
   LogPoint ordered_;
   uint64_t tag_;
   bool was_renewed_;
+  bool was_shut_;
 };
 
 }  // namespace wharf

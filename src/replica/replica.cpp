@@ -373,6 +373,23 @@ void Replica::open_as_primary() {
   parts_->open(Opened::as_primary);
 }
 
+// The ban comes first, since a gate that was never open would not end its tenure when the node follows another.
+void Replica::shut_as_primary() {
+  Parts& parts = *parts_;
+  if (confirms_alone()) parts.gate.ban();
+  parts.lock.drop(Opened::as_primary);
+  reached("replica.shuts_session");
+  const auto flag = static_cast<uint32_t>(Opened::as_primary);
+  for (uint32_t old; ((old = parts.node.opened.load()) & flag) != 0;)
+    parts.node.opened.compare_exchange(old, old & ~flag);
+  fence_committers(parts.region);
+  Bell(parts.node.role_bell).ring();
+}
+
+uint64_t Replica::term() const {
+  return parts_->node.term.load().value;
+}
+
 bool Replica::is_opened_as_primary() const {
   return is_opened(parts_->region, Opened::as_primary);
 }

@@ -116,9 +116,13 @@ class Replica {
   // For a primary that confirmed alone until its writes were forbidden, and has followed nobody since. It waits for a sync.
   void confirm_alone_again();
   NodeMode mode() const;
-  // Opens a lagging primary's session for good, and lets onlookers read while this object lasts. A promotion does the same.
+  // Opens a lagging primary's session, and lets onlookers read while this object lasts. A promotion does the same.
   void open_as_primary();
-  bool is_opened_as_primary() const;  // it stays true if the node stops leading
+  // Takes that back. It touches no disk and waits for nothing. Once it has returned, no worker of such a primary orders a commit or
+  // begins a fresh read, wherever it was paused.
+  void shut_as_primary();
+  uint64_t term() const;              // that of the last record, from memory
+  bool is_opened_as_primary() const;  // it stays true if writes are only forbidden
   // Forbids writes, and makes plain snapshots ask the relay for the latest commit, until the next promotion. It waits for a sync.
   void join_quorum();
   bool has_quorum() const;

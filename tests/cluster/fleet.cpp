@@ -5,6 +5,7 @@
 #include <fstream>
 #include <iostream>
 
+#include "net/tls.h"
 #include "refusals.h"
 
 namespace wharf::cluster::test {
@@ -106,6 +107,16 @@ void Site::stop() {
 void Site::kill() {
   check();
   relay_.reset();
+}
+
+void Site::promote_while_cut_off() {
+  const std::string key_file = std::exchange(key_file_, directory_.file("another key"));
+  create_key_file(key_file_);
+  start();
+  await_status(1, "relay     " + name_ + " at");
+  expect_command({"promote", "--accept-loss"}, 0, "is the primary now");
+  stop();
+  key_file_ = key_file;
 }
 
 void Site::signal(int number) const {

@@ -44,6 +44,8 @@ class Site {
   void start();
   void stop();  // as a service manager does
   void kill();
+  // A forced promotion, by a relay that reaches no other host, and is stopped again afterwards.
+  void promote_while_cut_off();
   void signal(int number) const;  // the relay and its fallback sender
   void signal_relay(int number) const { relay_.value().signal(number); }
   pid_t relay_id() const { return relay_.value().id(); }

@@ -92,7 +92,7 @@ TEST_F(Founding, AProgramRunsOnWhileItsPrimaryHoldsTheWriters) {
   a_.await_status(1, "it waits for");
   std::this_thread::sleep_for(std::chrono::milliseconds(1300));  // a ban ends it after a second
   EXPECT_EQ(file_text(log), "runs\n");
-  b_.expect_command({"promote", "--accept-loss"}, 0, "");
+  b_.promote_while_cut_off();
   start(b_);
   await("the program to stop", [&] { return file_text(log) == "stopped\n"; });
 }
@@ -126,7 +126,7 @@ TEST_F(Founding, ALaterPrimaryLeavesAQuorumAloneThatHasShrunkToOneVoter) {
   a_.await_status(1, "it waits for");
   a_.expect_command({"promote", "--accept-loss"}, 0, "once a second host");
   a_.await_status(1, "voters    a, b");
-  c_.expect_command({"promote", "--accept-loss"}, 0, "");
+  c_.promote_while_cut_off();
   b_.stop();
   start(b_, {"--no-vote"});
   a_.await_status(1, "this host is the only voter");

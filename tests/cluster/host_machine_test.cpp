@@ -63,13 +63,48 @@ TEST_F(HostMachineTest, AHostThatWasCalledLostIsAwaitedAgainOnceTheListHasChange
   EXPECT_FALSE(machine_.step(state_, now_).has_passed_roll_call);
 }
 
-TEST_F(HostMachineTest, AHostThatSendsItsLastCommitsTakesNoStandbyThatHasLostItsDisk) {
+TEST_F(HostMachineTest, AHostThatSendsItsLastCommitsTakesNoNewLink) {
   state_.leads = false;
   state_.is_open = true;
   (void)hear_b({.is_sure = true, .term = 50});
-  EXPECT_FALSE(machine_.admit(state_, "b"));
+  EXPECT_THROW(machine_.admit(state_, "b"), Refused);
   (void)hear_b({});
   EXPECT_THROW(machine_.admit(state_, "b"), Refused);
+}
+
+TEST_F(HostMachineTest, APrimaryThatListsNobodyWaitsForItsJoinHoweverLongThatTakes) {
+  state_.list = HostList{50, 1, {}, {}};
+  for (int hour = 0; hour < 3; ++hour)
+    EXPECT_FALSE(machine_.step(state_, now_ += std::chrono::hours(1)).has_passed_roll_call);
+  EXPECT_TRUE(hear_b({}).has_passed_roll_call);
+}
+
+TEST_F(HostMachineTest, AcceptingLossExcusesSilenceButNoSignOfALivePrimary) {
+  state_.leads = false;
+  const auto objection_to = [&](Answer answer) {
+    answer.from = "b";
+    answer.asked_at = now_ += Time(1);
+    machine_.hear(answer);
+    return machine_.objection(state_, true, now_);
+  };
+  EXPECT_EQ(machine_.objection(state_, true, now_), "");
+  EXPECT_THAT(machine_.objection(state_, false, now_), HasSubstr("'b' does not confirm"));
+  EXPECT_THAT(objection_to({.has_primary = true}), HasSubstr("still hears a primary"));
+  EXPECT_THAT(objection_to({.is_in_quorum = true}), HasSubstr("is in a quorum"));
+  EXPECT_THAT(objection_to({.standing = {.leads = true, .term = 50}}), HasSubstr("is still there"));
+  EXPECT_THAT(objection_to({.standing = {.leads = true, .is_open = true, .term = 10}}),
+              HasSubstr("is still there"));
+  // These two are shut for good, and may have no room to step down.
+  EXPECT_EQ(objection_to({.standing = {.leads = true, .term = 10}}), "");
+  EXPECT_EQ(objection_to({.standing = {.leads = true, .term = 50}, .known_term = 900}), "");
+  EXPECT_GT(machine_.promote(state_, 1, true).term, 900U);
+}
+
+TEST(HostList, AnAddressThatIsCalledLostMeansEveryHostThatHasHadIt) {
+  HostList list{50, 3, {}, {{"a", "a:1", State::primary}, {"b", "b:1", State::lost}, {"b2", "b:1"}}};
+  list.mark_lost("b:1");
+  EXPECT_FALSE(list.has_peer("b2"));
+  EXPECT_TRUE(list.has_peer("a"));
 }
 
 // Every later release must read these bytes.

@@ -118,7 +118,8 @@ TEST_F(LaggingUpgrade, APrimaryWithNoNotesAsksEveryHostThatItMayJoinAndNeedsOne)
 }
 
 TEST_F(LaggingUpgrade, AStandbyIsPromotedThoughItsPrimaryNeverMadeAList) {
-  b_.expect_command({"promote", "--accept-loss"}, 0, "is the primary now");
+  b_.expect_command({"promote", "--accept-loss"}, 2, "only this host's relay can ask 'a'");
+  b_.promote_while_cut_off();
   for (Site* host : {&b_, &c_}) host->start();
   b_.await_status(1, "it waits for a.");
   b_.expect_command({"remove", "a"}, 0, "forgotten");

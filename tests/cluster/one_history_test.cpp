@@ -89,6 +89,7 @@ class OneHistory : public testing::Test {
 // That is how a machine that was rolled back with its memory finds its links.
 TEST_F(OneHistory, APrimaryThatLosesALinkBeginsATermAndKeepsItsTickets) {
   a_.expect_command({"init", "--lagging", "--key-out", key_}, 0, "is a primary now");
+  a_.expect_command({"remove", c_.address()}, 0, "forgotten");
   a_.start();
   b_.start();
   b_.await_log("copied the database");
@@ -261,6 +262,7 @@ TEST_F(OneHistory, OldMarksGiveWayOnlyToFilesFromAfterTheirQuorum) {
   etcd_.emplace();
   form_quorum_and_leave();
   a_.expect_command({"init", "--lagging"}, 0, "");
+  a_.relay_options = {"--join", c_.address()};
   copy_to_c();
   ASSERT_FALSE(glance_at(c_.path()).by_quorum);
 
@@ -275,6 +277,7 @@ TEST_F(OneHistory, OldMarksGiveWayOnlyToFilesFromAfterTheirQuorum) {
 
 TEST_F(OneHistory, MarksWithNoTermGiveWayToAFirstCopyFromALaggingPrimary) {
   a_.expect_command({"init", "--lagging", "--key-out", key_}, 0, "");
+  a_.expect_command({"remove", b_.address()}, 0, "forgotten");
   create_small(c_.path()).table("rows");
   write_outer_marks(platform::File::open(c_.path(), platform::Access::read).value(),
                     std::stoull(glance_at(a_.path()).database, nullptr, 16), true);
@@ -428,7 +431,7 @@ TEST_F(OneHistory, APrimaryThatIsPromotedAgainOutranksTheHostThatHadReplacedIt) 
   a_.expect_command({"init", "--lagging", "--key-out", key_}, 0, "");
   start_all("following");
   b_.stop();
-  b_.expect_command({"promote", "--accept-loss"}, 0, "");
+  b_.promote_while_cut_off();
   a_.expect_command({"promote", "--accept-loss"}, 0, "");
   const uint64_t term = a_.open().role().epoch;
   ASSERT_GT(term, b_.open().role().epoch);

@@ -274,6 +274,8 @@ TEST_F(Standbys, TheOperatorMovesThePrimaryWithNoLoss) {
 
   b_.expect_command({"leave"}, 4, "stop that first");
   b_.stop();
+  b_.expect_command({"leave"}, 2, "may have been promoted: a, c.");
+  for (const char* other : {"a", "c"}) b_.expect_command({"remove", other}, 0, "forgotten");
   b_.expect_command({"leave"}, 0, "in no cluster");
   workload_.write(heir);
   b_.expect_command({"status"}, 2, "in no cluster");
@@ -354,11 +356,14 @@ TEST_F(Standbys, OneThatIsNotListedUnderItsNameIsNotPromoted) {
   b_.expect_command({"promote", "--accept-loss"}, 2, "is not among the database's hosts");
 }
 
-TEST_F(Standbys, ANewPrimaryStartsShutButNeedsNoStandbyToOpen) {
+TEST_F(Standbys, ANewPrimaryStartsShutAndOpensOnceEveryAddressInJoinHasAnswered) {
   primary_.close();
   Database hasty = Database::open(a_.path(), {.timeout = std::chrono::milliseconds(200)});
   EXPECT_EQ(error_of([&] { hasty.table("stray"); }), Errc::busy);
-  a_.start();
+  for (Site* host : {&a_, &b_}) host->start();
+  a_.await_status(1, "it waits for " + c_.address() + ".");
+  EXPECT_EQ(error_of([&] { hasty.table("stray"); }), Errc::busy);
+  c_.start();
   EXPECT_EQ(error_of_a_write(a_), std::nullopt);
 }
 
@@ -624,7 +629,7 @@ TEST_F(ReturningPrimary, AsksAgainAStandbyThatAnsweredWhileAnotherWasAwaited) {
   for (Site* host : {&a_, &b_}) host->start();
   a_.await_status(1, "it waits for c.");
   b_.kill();
-  b_.expect_command({"promote", "--accept-loss"}, 0, "is the primary now");
+  b_.promote_while_cut_off();
   c_.start();
   a_.await_status(1, "it waits for b.");
   expect_held();

@@ -28,7 +28,7 @@ struct NodeState {
   Atomic<CommitNumber> undone_after, undone_to;
   Atomic<CommitNumber> reused_after;
 
-  // shared/node.h. Only the relay sets a flag, after it has taken its lock (attach/relay_lock.h), and none is ever cleared. In an
+  // shared/node.h. Only the relay sets a flag, after it has taken its lock (attach/relay_lock.h), and clears only `as_primary`. In an
   // onlooker's memory they show which of those locks its last look found.
   Atomic<uint32_t> opened;
 

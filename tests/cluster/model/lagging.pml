@@ -1,8 +1,10 @@
 /* Three hosts whose standbys may lag (cluster/protocol/host_machine.h). Host 0 starts as the primary, with nobody else listed.
  *
  * The operator may force a promotion on any host at any moment, so a primary that is open can be replaced: that is a stated limit.
- * What must hold is that none *opens* if it had been replaced before its roll call's last round, and that a planned promotion
- * loses no commit. --join is empty, so that only the list can name a host, and nobody is called lost.
+ * What must hold is that none *opens* if it had been replaced before its roll call's last round, that none commits once the
+ * news of a later one could have reached it by any chain of greetings, and that a planned promotion loses no commit. A disk may be
+ * full, failing or hung, so a step that writes can be put off for ever.
+ * --join is empty, so that only the list can name a host, and nobody is called lost.
  *
  * PROMOTIONS, COMMITS and LOSSES (a disk that is emptied, or a folder that is put back) bound the search.
  * With CLOCKS, an epoch may be any unused number above those that its host knows. */
@@ -17,6 +19,9 @@
 #define SUCCESSOR_NAMED_FIRST 9  /* before the writers stop */
 #define OLD_FOLDER_LEADS 10      /* it is promoted, though its list may lack hosts and there is no --join */
 #define DEMOTED_SERVES_ANY 11    /* as it sends its last commits, and so makes an emptied standby sure again */
+#define PLANNED_ASKS_ONE 12      /* only the primary that named it */
+#define SHUT_BY_A_WRITE 13       /* a primary goes on until it has recorded that it is a standby */
+#define NEWS_IS_KEPT 14          /* a greeting has only its host's own epoch */
 
 #define N 3
 #define NOBODY N
@@ -38,6 +43,8 @@ byte imaged = NOBODY;
 bit image_leads;
 
 bit leads[N], open[N];
+bit heard[N];      /* of the latest promotion, in its relay's memory */
+bit reached[N];    /* by a chain of greetings from a host that has that epoch */
 byte mark[N];      /* the version that its files have had, outside the folder */
 byte answered[N];  /* in the first round */
 byte again[N];     /* in the second */
@@ -47,7 +54,7 @@ byte latest = 1;   /* the epoch of the last promotion, in real time */
 byte used = 2;     /* the epochs that have begun */
 byte end_of[8];    /* each epoch's last commit */
 byte promotions, commits, losses;
-bit opens_only_if_latest = 1, planned_loses_nothing = 1;
+bit opens_only_if_latest = 1, planned_loses_nothing = 1, told_commits_nothing = 1;
 bit forced;        /* an open primary was replaced, so what follows its hosts is within the limit */
 
 #define sure(i) (db[i].epoch != 0 && (db[i].version >= mark[i] || BUG == OLD_FOLDER_COUNTS))
@@ -56,6 +63,8 @@ bit forced;        /* an open primary was replaced, so what follows its hosts is
 #define counts(s, p) ((!leads[s] && sure(s) && behind(s, p)) || (BUG == EMPTY_ANSWER_COUNTS && db[s].epoch == 0))
 #define others(p) (db[p].listed & ~BIT(p))
 #define serves(p) (leads[p] && (open[p] || (BUG == SHUT_PRIMARY_SERVES && sure(p))))
+#define is_news(p) (db[p].epoch < latest)
+#define answers_for(s, p) (!HAS(db[p].listed, s) || counts(s, p))
 #define third(p, s) (3 - (p) - (s))
 
 inline copy(to, from) {
@@ -70,6 +79,7 @@ inline promote(p, e) {
   promotions++;
   forced = forced || (p != 0 && leads[0] && open[0]) || (p != 1 && leads[1] && open[1]) || (p != 2 && leads[2] && open[2]);
   db[p].past = db[p].past | BIT(db[p].epoch);
+  heard[0] = 0; heard[1] = 0; heard[2] = 0; reached[0] = 0; reached[1] = 0; reached[2] = 0;
   db[p].epoch = e; used = used | BIT(e); latest = e;
   db[p].joining = db[p].joining & ~BIT(p);
   db[p].successor = NOBODY;
@@ -107,6 +117,11 @@ inline with_peer(p, s) {
        :: else -> again[p] = again[p] | BIT(s)
        fi
   :: leads[p] && db[s].epoch > db[p].epoch -> leads[p] = 0; shut(p)
+  /* A greeting, over whichever link is left. With LOSSES too, the search would not fit in memory. */
+  :: LOSSES == 0 && is_news(p) && !reached[p] && (db[s].epoch == latest || reached[s]) ->
+       reached[p] = 1;
+       heard[p] = db[s].epoch == latest || (heard[s] && BUG != NEWS_IS_KEPT);
+       if :: heard[p] && BUG != SHUT_BY_A_WRITE -> shut(p) :: else fi
   :: leads[p] && !open[p] && leads[s] && !replaced(p, db[s].epoch) -> leads[p] = 0; shut(p)
   /* demote --to */
   :: leads[p] && open[p] && HAS(db[p].listed & ~db[p].joining, s) && db[p].successor == NOBODY &&
@@ -119,12 +134,15 @@ inline act(p, s, t) {
   if
   :: with_peer(p, s)
   :: with_peer(p, t)
-  :: leads[p] && !open[p] && sure(p) && (again[p] == others(p) || BUG == NO_ROLL_CALL) ->
+  :: leads[p] && !open[p] && !heard[p] && sure(p) && (again[p] == others(p) || BUG == NO_ROLL_CALL) ->
        opens_only_if_latest = forced || was_latest[p] || db[p].epoch == latest;
        assert(opens_only_if_latest);
        forced = forced || db[p].epoch != latest;
        shut(p); open[p] = 1
-  :: leads[p] && open[p] && commits < COMMITS -> commits++; commit(p)
+  :: leads[p] && open[p] && commits < COMMITS ->
+       told_commits_nothing = !reached[p];
+       assert(told_commits_nothing);
+       commits++; commit(p)
   :: open[p] -> shut(p)
   :: leads[p] && db[p].successor == NOBODY -> leads[p] = 0; shut(p)
   /* promote --accept-loss */
@@ -132,8 +150,10 @@ inline act(p, s, t) {
      (HAS(db[p].listed, p) || BUG == LISTED_LATE) &&
      (!HAS(db[p].joining, p) || BUG == JOINING_IS_PROMOTED) -> choose_epoch(p)
   /* promote */
-  :: promotions < PROMOTIONS && db[p].successor == p && sure(p) ->
-       planned_loses_nothing = db[p].number == end_of[db[p].epoch];
+  :: promotions < PROMOTIONS && db[p].successor == p && sure(p) &&
+     ((answers_for(s, p) && answers_for(t, p)) || (BUG == PLANNED_ASKS_ONE && (counts(s, p) || counts(t, p))) ||
+      BUG == SUCCESSOR_NAMED_FIRST) ->
+       planned_loses_nothing = db[p].number == end_of[db[p].epoch] && (forced || db[p].epoch == latest);
        assert(planned_loses_nothing);
        choose_epoch(p)
   :: losses < LOSSES && imaged == NOBODY && db[p].epoch != 0 -> imaged = p; copy(image, db[p]); image_leads = leads[p]

@@ -116,7 +116,7 @@ Hosts::~Hosts() {
     relays_[0].reset();
     for (size_t host = 0; host < count; ++host)
       wharf::remove_outer_marks(fs::weakly_canonical(database_of(host)).string(), nullptr);
-    if (!run_command({"leave", database_of(0)})) throw std::runtime_error(text_of(folder_ / "commands"));
+    if (!leave()) throw std::runtime_error(text_of(folder_ / "commands"));
     etcd_.reset();
     fs::remove_all(folder_);
   } catch (const std::exception& error) {
@@ -141,6 +141,12 @@ bool Hosts::run_command(const std::vector<std::string>& words) const {
   return command.has_succeeded();
 }
 
+bool Hosts::leave() const {
+  for (size_t host = 1; host < count && !has_quorum(); ++host)
+    run_command({"remove", database_of(0), name_of(host)});
+  return run_command({"leave", database_of(0)});
+}
+
 void Hosts::found() {
   if (std::exchange(is_founded_, true)) return;
   if (layout.round_trip_ns != 0) {
@@ -150,7 +156,7 @@ void Hosts::found() {
   }
   const bool was_cut_short = fs::remove_all(folder_) != 0;
   for (size_t host = 0; host < count; ++host) fs::create_directories(folder_ / name_of(host));
-  if (was_cut_short) run_command({"leave", database_of(0)});
+  if (was_cut_short) leave();
   std::vector<std::string> init{"init", database_of(0), "--key-out", folder_ / "key"};
   if (!has_quorum()) init.emplace_back("--lagging");
   if (!has_quorum() && !run_command(init))

@@ -63,6 +63,7 @@ class Hosts {
   std::filesystem::path log_of(size_t host) const;
   void start_etcd();
   void await_command(const std::vector<std::string>& words);
+  bool leave() const;
   bool run_command(const std::vector<std::string>& words) const;
 
   std::filesystem::path directory_;

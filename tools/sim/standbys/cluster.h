@@ -92,6 +92,7 @@ struct Cluster {
   std::optional<size_t> heir;
   bool wants_failover = false;     // as soon as the primary starts shut, and a standby has all its commits
   std::optional<size_t> replaced;  // its relay stays down until the promotion is over
+  bool has_rumour = false;         // of a quorum, which is on its way to the primary
   uint64_t promoted_term = 0;      // the latest
 };
 

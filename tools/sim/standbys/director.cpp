@@ -114,7 +114,7 @@ class ClusterDirector {
     for (Meddler meddler(cluster_); world_.actions_left > 0 && world_.now() < end; meddler.meddle())
       keep_going();
     world_.injector.stop();
-    cluster_.wants_failover = false;
+    cluster_.wants_failover = cluster_.has_rumour = false;
     cluster_.network.calm();
     world_.trace("the faults stop");
   }

@@ -35,7 +35,8 @@ void Loop::dial(Participant& node, const std::function<bool(const Host&)>& is_wa
   if (world_.now() < dial_at_) return;
   dial_at_ = world_.now() + std::chrono::nanoseconds(cluster_.settings.heartbeat).count();
   for (const std::string& address : host != nullptr ? host->addresses_to_ask(now()) : std::vector<Name>())
-    network_.send(port_of(address), {port_, 0, Network::Greeting{standing(node), now(), false}});
+    network_.send(port_of(address),
+                  {port_, 0, Network::Greeting{standing(node), host->known_term(), now(), false}});
   for (const Host& peer : cluster_.hosts) {
     if (!peer.listens || peer.index == port_ || !is_wanted(peer)) continue;
     if (const auto link = network_.dial(port_, peer.index))
@@ -93,9 +94,13 @@ cluster::Standing Loop::standing(const Participant& node) const {
 void Loop::hear(const Participant& node, size_t from, const Network::Greeting& greeting) {
   INVARIANT(host != nullptr);
   const Name& name = host_names[from];
-  if (greeting.is_reply) return host->hear({name, name, name, greeting.standing, false, greeting.asked_at});
-  if (greeting.standing.leads) host->hear({name, name, "", greeting.standing, false, cluster::Time::min()});
-  network_.send(from, {port_, 0, Network::Greeting{standing(node), greeting.asked_at, true}});
+  if (greeting.is_reply)
+    return host->hear(
+        {name, name, name, greeting.standing, false, greeting.asked_at, false, greeting.known_term});
+  if (greeting.standing.leads)
+    host->hear({name, name, "", greeting.standing, false, cluster::Time::min(), false, greeting.known_term});
+  network_.send(from,
+                {port_, 0, Network::Greeting{standing(node), host->known_term(), greeting.asked_at, true}});
 }
 
 bool Loop::admits(const Participant& node, size_t from) try {

@@ -129,6 +129,7 @@ void Meddler::isolate(Host& host) {
 void Meddler::part_two(Host& host) {
   const Host& other = any_host();
   part(host, other, soon(outage_max));
+  cluster_.has_rumour = !cluster_.by_quorum && world_.plan.seed % 3 == 0;
 }
 
 void Meddler::part_one_way(Host& host) {

@@ -29,6 +29,7 @@ class Network {
   // A primary's question, which is on no link, or the reply to it.
   struct Greeting {
     cluster::Standing standing;
+    uint64_t known_term;
     cluster::Time asked_at;
     bool is_reply;
   };

@@ -162,8 +162,19 @@ class Relay {
     return false;
   }
 
+  // The checks allow no loss, so the news that shuts a primary at work is of the one kind that a roll call can take back. It must
+  // do so whatever state the disk is in.
+  void hear_rumour(cluster::LaggingHost& lagging) {
+    if (!engine_.confirms_alone() || !engine_.is_open() || !std::exchange(cluster_.has_rumour, false)) return;
+    world_.count("cluster.", "shut_at_work");
+    lagging.hear({.from = "rumour", .is_in_quorum = true, .asked_at = loop_.now(), .has_primary = true});
+    if (engine_.takes_writes())
+      world_.violate("'", host_names[host_.index], "' was told of a quorum, and goes on");
+  }
+
   void tend_lagging() {
     cluster::LaggingHost& lagging = lagging_.value();
+    hear_rumour(lagging);
     const Call call(world_);
     try {
       lagging.tend(node_->status(), loop_.now());
@@ -186,8 +197,8 @@ class Relay {
   // As `wharf cluster demote --to` here, and then `promote` on the heir once that has every commit.
   void obey_operator(cluster::LaggingHost& lagging) {
     // A standby that has lost its disk gives no answer that counts.
-    const bool is_stuck =
-        !engine_.is_open() && lagging.obstacles(loop_.now()).find("empty disk") != std::string::npos;
+    const bool is_stuck = lagging.leads() && !engine_.is_open() &&
+                          lagging.obstacles(loop_.now()).find("empty disk") != std::string::npos;
     if (!engine_.allows_writes() || is_stuck || cluster_.replaced) {
       const bool is_planned = lagging.is_successor();
       world_.count("cluster.", is_planned ? "planned_promotion" : "other_promotion");

@@ -1,0 +1,55 @@
+#include "host/promotion_roll_call.h"
+
+#include "host/inquiry.h"
+
+namespace wharf::cluster {
+namespace {
+
+// For which an objection may last. A primary that steps down sends its last commits for up to 5 s, and standbys soon notice a dead one.
+constexpr Time planned_patience = std::chrono::seconds(5);
+constexpr Time forced_patience = std::chrono::seconds(1);
+
+}  // namespace
+
+PromotionRollCall::PromotionRollCall(RelayOptions own, std::set<std::string> addresses, bool accepts_loss,
+                                     std::function<void()> meanwhile)
+    : own_(std::move(own)),
+      addresses_(std::move(addresses)),
+      accepts_loss_(accepts_loss),
+      meanwhile_(std::move(meanwhile)) {}
+
+std::vector<Answer> PromotionRollCall::ask() {
+  const Time asked_at = steady_now();
+  const std::map<std::string, Greeting> greetings = greet_before_promotion(own_, addresses_, meanwhile_);
+  answered_.clear();
+  std::vector<Answer> answers;
+  for (const auto& [address, theirs] : greetings) {
+    answered_.insert(address);
+    const bool is_self = theirs.from == own_.name && theirs.address == own_.address;
+    answers.push_back(answer_in(is_self ? Greeting{.from = own_.name} : theirs, address, asked_at));
+  }
+  if (accepts_loss_) addresses_ = answered_;
+  return answers;
+}
+
+void PromotionRollCall::take(LaggingHost& host) {
+  std::optional<Time> deadline;
+  if (!accepts_loss_) deadline = steady_now() + planned_patience;
+  for (int clean_rounds = 0; clean_rounds < 2;) {
+    const Time since = steady_now();
+    for (const Answer& answer : ask()) host.hear(answer);
+    host.check_may_be_promoted(accepts_loss_);
+    const std::string objection = host.objection(accepts_loss_, since);
+    if (objection.empty()) {
+      addresses_ = answered_;
+      ++clean_rounds;
+      continue;
+    }
+    clean_rounds = 0;
+    if (!deadline) deadline = steady_now() + forced_patience;
+    if (steady_now() > *deadline) throw Refused(objection);
+    for (const Time end = steady_now() + own_.settings.heartbeat; steady_now() < end;) meanwhile_();
+  }
+}
+
+}  // namespace wharf::cluster

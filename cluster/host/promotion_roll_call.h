@@ -1,0 +1,29 @@
+// Asks the other hosts of a cluster without etcd before this one is promoted, with or without its relay.
+#pragma once
+
+#include "host/lagging_host.h"
+#include "net/relay.h"
+
+namespace wharf::cluster {
+
+// Everything here throws Refused or Error.
+class PromotionRollCall {
+ public:
+  // `meanwhile` is called again and again while answers are awaited, and should take about a tick.
+  PromotionRollCall(RelayOptions own, std::set<std::string> addresses, bool accepts_loss,
+                    std::function<void()> meanwhile);
+
+  // Greets all at once. An address whose silence is excused is not asked again.
+  std::vector<Answer> ask();
+  // Returns once two rounds in a row have left no objection, since a host may be promoted after its answer, while another is awaited.
+  void take(LaggingHost& host);
+
+ private:
+  RelayOptions own_;
+  std::set<std::string> addresses_;
+  std::set<std::string> answered_;  // in the last round
+  bool accepts_loss_;
+  std::function<void()> meanwhile_;
+};
+
+}  // namespace wharf::cluster
