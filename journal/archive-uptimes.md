@@ -50,7 +50,11 @@ Any rule gives both the same answer, and to refuse in both is to refuse every ti
 
 **A setting that nothing recorded.** If the clock is set and set back between two readings, or shows a time before a boot's first reading or after its last, no code of Wharf's need have run meanwhile.
 The archive is then the same bytes as if that had not happened, and a time that somebody read off the clock in between means another moment than it does by the recorded clock.
-An archiver's rounds are readings, so with one running on the writer's host this is at most a round.
+Since 0.9 an archiver on the writer's host sleeps on a `timerfd` that the kernel cancels at each setting of the clock, and records that setting at its next round (`clock_watch.h`).
+It also looks every 50 ms. Only that path is tested, since no test may set the machine's clock. So what is left needs that no archiver runs there, or that it dies before that round.
+
+The bucket's date was weighed as a second clock for a boot that is wrong throughout. A folder has none, it is exact only to a second and a round trip, and a proxy or a server on the same host may supply it.
+To take it as one more setting would refuse every time of a sound archive whose server's clock is off. S3 itself refuses a host that is 15 minutes off.
 
 Without `/proc` each session counts as a boot of its own, so a step between two sessions shows only if it reverses the order.
 

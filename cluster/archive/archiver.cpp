@@ -53,6 +53,7 @@ void Archiver::check_place() {
 }
 
 void Archiver::run() {
+  clock_watch_.emplace();
   options_.log(concat("archiving ", handle_.path(), " to ", store_->place()));
   attempt(reporting, [&] {
     status_file_.write(status_);
@@ -104,6 +105,7 @@ void Archiver::keep_log() {
 void Archiver::stream(bool insists) {
   keep_log();
   streamer_.set_holds_log(!options_.log_keep_bytes);
+  if (clock_watch_) streamer_.add_settings(clock_watch_->take_settings());
   bool has_succeeded = false;
   std::optional<Error> lack_of_room;
   const ScopeExit tell([&]() noexcept {
@@ -225,9 +227,8 @@ Moment Archiver::take_base(const std::function<bool()>& interrupted, const std::
   const Head head = head_;
   lock.unlock();
   replica::Tap::Copy copy = replica::Tap(handle_).begin_copy();
-  // A base answers for no time for which the log would not.
-  if (copy.last.is_same_commit(head.last) && copy.last.time < head.last.time)
-    copy.last.set_clock(head.last.clock());
+  // A base answers for just the times for which the log would, since pruning keeps it in the log's place.
+  if (copy.last.is_same_commit(head.last) && head.last.time != 0) copy.last.set_clock(head.last.clock());
   if (follows_another_clock(handle_))
     reach = head.reach.time <= reach.time ? head.reach.clock() : ClockReading();
   ops::Meter meter(handle_.path(), options_.base_pace, interrupted);
@@ -300,6 +301,7 @@ void Archiver::report() {
   std::unique_lock lock(mutex_);
   Status::Figures& figures = status_.figures;
   if (moves_ != 0) {
+    status_.database_id = handle_.log().region().header().database_id;
     if (head_.reach.time != 0) figures.reached = head_.reach.time;
     if (head_.reach.time == 0) figures.reached = std::max(figures.reached, head_.last.time);
     if (streamer_.caught_up_at() != 0) figures.reached = streamer_.caught_up_at();

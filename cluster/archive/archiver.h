@@ -6,6 +6,7 @@
 #include <stop_token>
 
 #include "archive/catalog.h"
+#include "archive/clock_watch.h"
 #include "archive/hold.h"
 #include "archive/log_streamer.h"
 #include "files/archive_status.h"
@@ -64,6 +65,7 @@ class Archiver {
   Database database_;
   Handle& handle_;
   std::unique_ptr<Store> store_;
+  std::optional<ClockWatch> clock_watch_;  // while it runs
   LogStreamer streamer_;
   StatusFile status_file_;
   bool has_set_kept_log_ = false;

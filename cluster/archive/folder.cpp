@@ -123,16 +123,14 @@ class Folder final : public Store {
   }
 
   void put(const std::string& name, ByteSpan bytes) override {
-    const fs::path path = root_ / name;
-    make_folders(path.parent_path());
-    const platform::Path target =
-        platform::resolve_output(path);  // which stays in its folder if that is moved
-    PendingFile file(target, spelled(PartialName::draw()),
-                     std::span(&database_, database_ != nullptr ? 1 : 0),
-                     other_owner() ? platform::GivenTo::sources_owner : platform::GivenTo::caller);
-    file.write(0, bytes);
-    file.publish([&] { return File::open(target, Access::read); });
-    file.file().drop_cached(0, bytes.size());  // or the archive would push the database out of memory
+    put_like(database_, other_owner() ? platform::GivenTo::sources_owner : platform::GivenTo::caller, name,
+             bytes);
+  }
+
+  void put_part_of(const std::string& whole, const std::string& name, ByteSpan bytes) override {
+    const std::optional<File> source = file_of(whole);
+    if (!source) fail(Errc::corrupt, place_of(whole), "is missing");
+    put_like(&*source, platform::GivenTo::sources_owner, name, bytes);
   }
 
   std::optional<std::string> get(const std::string& name) override {
@@ -166,6 +164,29 @@ class Folder final : public Store {
   }
 
  private:
+  // A pruning removes a folder that is empty, and a partial file that seems old by its own clock.
+  void put_like(const File* source, platform::GivenTo owner, const std::string& name, ByteSpan bytes) const {
+    constexpr int tries_max = 16;
+    const fs::path path = root_ / name;
+    const auto try_once = [&] {
+      make_folders(path.parent_path());
+      const platform::Path target =
+          platform::resolve_output(path);  // which stays in its folder if that is moved
+      PendingFile file(target, spelled(PartialName::draw()), std::span(&source, source != nullptr ? 1 : 0),
+                       owner);
+      file.write(0, bytes);
+      file.publish([&] { return File::open(target, Access::read); });
+      file.file().drop_cached(0, bytes.size());  // or the archive would push the database out of memory
+    };
+    for (int tries = 1; tries < tries_max; ++tries) {
+      const std::optional<Error> error = caught(try_once, Errc::not_found, Errc::busy, Errc::io);
+      if (!error) return;
+      if (std::error_code unknown; error->code() == Errc::io && fs::exists(path.parent_path(), unknown))
+        throw Error(*error);
+    }
+    try_once();
+  }
+
   void make_folders(const fs::path& folder) const {
     if (fs::exists(folder)) return;
     if (folder != root_) make_folders(folder.parent_path());

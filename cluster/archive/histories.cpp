@@ -169,9 +169,7 @@ void drop_those_that_yielded(Store& store, std::vector<Stretch>& stretches) {
   std::erase_if(stretches, [&](const Stretch& each) { return yielded.contains(each.end.commit); });
 }
 
-}  // namespace
-
-std::vector<End> latest_among(Catalog& catalog, const std::vector<End>& ends, Evidence needed) {
+std::vector<End> unreplaced_among(Catalog& catalog, const std::vector<End>& ends, Evidence needed) {
   if (ends.size() < 2) return ends;
   std::vector<Stretch> stretches;
   stretches.reserve(ends.size());
@@ -189,6 +187,29 @@ std::vector<End> latest_among(Catalog& catalog, const std::vector<End>& ends, Ev
     if (std::none_of(stretches.rbegin(), stretches.rend(), replaces_it)) latest.push_back(stretch.end);
   }
   return latest.empty() ? ends : latest;
+}
+
+}  // namespace
+
+std::vector<End> latest_among(Catalog& catalog, const std::vector<End>& ends, Evidence needed) {
+  std::vector<End> latest = unreplaced_among(catalog, ends, needed);
+  for (const OriginalName& original : names_in<OriginalName>(catalog.store())) {
+    if (std::ranges::count(latest, original.last, &End::commit) != 0) continue;
+    if (const auto end = std::ranges::find(ends, original.last, &End::commit); end != ends.end()) {
+      latest.push_back(*end);
+    } else if (original.is_continued != 0) {
+      for (LogObject* log : catalog.logs_after(original.last)) {
+        const LogIndex* index = catalog.index_of(*log);
+        if (index == nullptr) continue;
+        const Moment* inside = index->find(original.last.number);
+        const Moment& last = inside != nullptr ? *inside : index->header.parent;
+        latest.push_back(
+            {original.last, last.tag, log->name.serial, last.time, last.position, log->name.odometer});
+        break;
+      }
+    }
+  }
+  return latest;
 }
 
 std::vector<End> idle_beside(Catalog& catalog, CommitId commit, RecordTime time) {

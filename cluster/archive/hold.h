@@ -10,6 +10,9 @@ namespace wharf::archive {
 
 using Log = std::function<void(const std::string& line)>;
 
+// Whether a hold's holder has not renewed it for its lifetime. `odometer` is the archive's, as of this moment.
+bool has_lapsed(Store& store, const HoldName& hold, const Odometer& odometer);
+
 // Its failures are logged and not thrown, since one who may only read an archive can still restore from it.
 class Hold {
  public:
@@ -27,6 +30,7 @@ class Hold {
   Store& store_;
   Log log_;
   HoldName name_;
+  ClockReading renewed_;
   bool is_stored_ = false;
   bool has_lapsed_ = false;
   platform::Nanos due_ = 0;

@@ -109,6 +109,7 @@ void LogStreamer::run_round(RecordTime base_time, bool insists) {
     admitted_.reset();
     noted_.clear();
     clock_notes_.forget();
+    originals_.forget();
     admitted_ = admit(store_, handle_);
     note(spelled(version_guard));
     if (!has_name()) put_name(store_, *admitted_, handle_);
@@ -133,6 +134,7 @@ void LogStreamer::run_round(RecordTime base_time, bool insists) {
     find_end();
   }
   hold_log();
+  if (!node_settings(handle_.log().region()).is_member()) originals_.note(tap_, head_.last, head_.serial);
   if (head_.last.number >= awaited_.number || tap_.confirmed().commit < awaited_.number)
     awaited_ = {tap_.confirmed().commit, record_time_now()};
   const bool is_standby = follows_another_clock(handle_),
@@ -142,8 +144,10 @@ void LogStreamer::run_round(RecordTime base_time, bool insists) {
   caught_up_at_ = is_standby && has_all ? reach.time : 0;
   if (is_leaving_it_to_another() && !insists) {
     // While nothing is committed, a standby's archiver cannot see a step of this clock.
-    if (!is_standby && has_all)
+    if (!is_standby && has_all) {
       clock_notes_.follow(reach.clock(), head_.last.number, head_.last.position != 0);
+      note_settings(reach.clock());
+    }
     return;
   }
 
@@ -157,6 +161,7 @@ void LogStreamer::run_round(RecordTime base_time, bool insists) {
     note(spelled(ReignName{epoch, head_.last.tag}));
   head_.reach = by_writers_clock(reach, head_.last);
   clock_notes_.follow(head_.reach.clock(), head_.last.number, head_.last.position != 0);
+  if (!is_standby) note_settings(reach.clock());
   if (is_standby) caught_up_at_ = reach.time;
   if (!news_.has_moved) head_.base_time = base_time;
   if (is_cut_off) throw Error(*is_cut_off);
@@ -172,6 +177,23 @@ void LogStreamer::note(const std::string& name) {
   if (noted_.contains(name)) return;
   put_object(store_, name, {});
   noted_.insert(name);
+}
+
+void LogStreamer::add_settings(std::span<const int64_t> settings) {
+  if (follows_another_clock(handle_)) return settings_.clear();
+  for (const int64_t setting : settings) {
+    if (!is_among(settings_, setting)) settings_.push_back(setting);
+  }
+}
+
+// Call it once that reading has been followed.
+void LogStreamer::note_settings(const ClockReading& now) {
+  if (now.uptime.boot == 0) return;
+  for (const int64_t setting : settings_) {
+    const int64_t time = std::max<int64_t>(static_cast<int64_t>(now.uptime.milliseconds) + setting, 0);
+    clock_notes_.follow({static_cast<RecordTime>(time), now.uptime}, head_.last.number, false);
+  }
+  settings_.clear();
 }
 
 // It counts only the time for which it has seen the head unchanged. An archiver that was away would otherwise add the

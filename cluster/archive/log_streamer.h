@@ -8,6 +8,7 @@
 
 #include "archive/clocks.h"
 #include "archive/histories.h"
+#include "archive/originals.h"
 
 namespace wharf::archive {
 
@@ -42,6 +43,8 @@ class LogStreamer {
   void run_round(RecordTime base_time, bool insists);
   // Whether the database keeps more log than usual for as long as rounds succeed, so that a bulk load cannot outrun them.
   void set_holds_log(bool holds) { holds_log_ = holds; }
+  // Those that this host's clock has had. The next round records any that no commit saw.
+  void add_settings(std::span<const int64_t> settings);
   News take_news() { return std::exchange(news_, {}); }
 
   const Head& head() const { return head_; }
@@ -53,6 +56,7 @@ class LogStreamer {
  private:
   void note(const std::string& name);
   void advance_odometer(const std::optional<Head>& stored, const ClockReading& before);
+  void note_settings(const ClockReading& now);
   void doubt_base();
   void heed(const std::optional<Head>& stored);
   void go_on_from(const Head& stored);
@@ -69,7 +73,9 @@ class LogStreamer {
   FindYield find_yield_;
   replica::Tap tap_{handle_};
   bool holds_log_ = false;
+  std::vector<int64_t> settings_;  // that are yet to be noted
   ClockNotes clock_notes_{store_};
+  Originals originals_{store_, handle_.files().main()};
   LogWriter writer_{handle_.log().region().page_bytes()};
   std::optional<DatabaseName> admitted_;
   std::set<std::string> noted_;  // since then

@@ -113,6 +113,23 @@ struct DatabaseName {
   static constexpr const char* folder = "database";
 };
 
+// A path from which a lone database has archived here. Its body is that path.
+struct HomeName {
+  uint64_t serial = 0;  // when it first did
+  uint64_t path = 0;    // its checksum
+
+  static constexpr const char* folder = "home";
+};
+
+// The database at that path still had this commit as its last in the archive, while a copy of it was archiving too.
+struct OriginalName {
+  uint64_t path = 0;
+  CommitId last;
+  uint64_t is_continued = 0;  // 1 if the copy's log goes on from that commit
+
+  static constexpr const char* folder = "original";
+};
+
 // The commits with this tag were made in that epoch of a cluster whose operator names the primary.
 struct ReignName {
   uint64_t epoch = 0;

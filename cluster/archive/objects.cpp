@@ -102,8 +102,8 @@ std::string decrypted(const Store& store, const std::string& name, const Encrypt
   return decompressed(store, name, packed, rows.bytes);
 }
 
-uint64_t put_with_rows(Store& store, const std::string& name, ByteSpan body,
-                       const std::optional<EncryptedRows>& rows) {
+Buffer packed_object(const Store& store, const std::string& name, ByteSpan body,
+                     const std::optional<EncryptedRows>& rows) {
   Buffer object;
   object.append(bytes_of(ObjectHeader{.version = rows ? encrypted_version : plain_version,
                                       .body_bytes = static_cast<uint32_t>(body.size())}));
@@ -116,6 +116,12 @@ uint64_t put_with_rows(Store& store, const std::string& name, ByteSpan body,
     object.append(rows->envelope);
   }
   seal(object.span(), checksum(name));
+  return object;
+}
+
+uint64_t put_with_rows(Store& store, const std::string& name, ByteSpan body,
+                       const std::optional<EncryptedRows>& rows) {
+  Buffer object = packed_object(store, name, body, rows);
   store.put(name, object.span());
   return object.size();
 }
@@ -391,6 +397,29 @@ uint64_t put_with_reach(Store& store, const LogName& name, Reach reach, uint64_t
   header.reach = {reach.time, std::max(header.reach.position, reach.position), reach.uptime};
   wharf::store(body.data(), header);
   return put_with_rows(store, finished(name, name.serial, odometer, header.reach), body, rows);
+}
+
+bool put_commits_after(Store& store, const LogName& name, CommitNumber number) {
+  const LogReader reader(store, name, Depth::outline);
+  const LogIndex& index = reader.index();
+  const Moment* const parent = index.find(number);
+  const auto [version, body, rows] = get_log(store, name);
+  if (rows || parent == nullptr) return false;
+  LogName rest = name_after(*parent);
+  size_t at = sizeof(LogHeader);
+  for (const Moment& commit : index.commits) {
+    if (commit.number > number) {
+      extend(rest, commit);
+    } else {
+      at += sizeof(CommitHeader) + reader.changes_of(&commit - index.commits.data()).size();
+    }
+  }
+  LogHeader header = index.header;
+  header.parent = *parent;
+  const std::string new_name = finished(rest, name.serial, name.odometer, header.reach);
+  Buffer object = packed_object(store, new_name, pack(header) + body.substr(at), std::nullopt);
+  store.put_part_of(spelled(name), new_name, object.span());
+  return true;
 }
 
 void move_to_reach(Store& store, const BaseName& name, Reach reach, uint64_t odometer) {

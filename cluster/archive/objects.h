@@ -173,6 +173,9 @@ class LogWriter {
 
 // Writes a copy of a log object that reaches further. Returns its size.
 uint64_t put_with_reach(Store& store, const LogName& name, Reach reach, uint64_t odometer);
+// Writes a copy of a log object that lacks its commits up to that one, which is not its last. Returns false if
+// the object is encrypted, and so cannot be cut.
+bool put_commits_after(Store& store, const LogName& name, CommitNumber number);
 // Gives a manifest a name that reaches further.
 void move_to_reach(Store& store, const BaseName& name, Reach reach, uint64_t odometer);
 

@@ -88,7 +88,8 @@ std::string contents_as_json(Catalog& catalog) {
                  {"damage", catalog.damage()}});
 }
 
-Verdict::Verdict(Status of_status, double lag_seconds_max) : status(std::move(of_status)) {
+Verdict::Verdict(Status of_status, double lag_seconds_max, uint64_t database_id)
+    : status(std::move(of_status)) {
   const Status::Figures& figures = status.figures;
   const RecordTime now = record_time_now();
   if (figures.reached != 0)
@@ -97,6 +98,9 @@ Verdict::Verdict(Status of_status, double lag_seconds_max) : status(std::move(of
     problems.emplace_back("this status cannot be read; start its archiver, or forget the archive");
     return;
   }
+  if (status.database_id != 0 && database_id != 0 && status.database_id != database_id)
+    problems.emplace_back(
+        "the database has been replaced, and the archive has no base of the new one; start its archiver");
   if (figures.is_failing != 0) problems.emplace_back("the archiver is failing");
   if (lag_seconds > lag_seconds_max)
     problems.push_back(

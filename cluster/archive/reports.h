@@ -10,7 +10,7 @@ std::string contents_as_text(Catalog& catalog);
 std::string contents_as_json(Catalog& catalog);
 
 struct Verdict {
-  Verdict(Status of_status, double lag_seconds_max);
+  Verdict(Status of_status, double lag_seconds_max, uint64_t database_id);  // that is 0 if it is not known
 
   Status status;
   std::optional<double> lag_seconds;  // none if nothing has been archived

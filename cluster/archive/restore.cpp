@@ -254,7 +254,12 @@ Landmark restore(Store& store, const RestoreRequest& request) {
       for (const std::string& damage : catalog->damage()) request.log("did without " + damage);
       return found.landmark;
     } catch (const FoundDamage& damage) {
-      const bool was_pruned = !store.get(spelled(path.bases.back()->name)) && ++listings <= listings_max;
+      const auto is_gone = [&](const Path::Step& step) {
+        return &step.object->is_damaged == damage.is_damaged && !store.get(spelled(step.object->name));
+      };
+      const bool was_pruned =
+          (!store.get(spelled(path.bases.back()->name)) || std::ranges::any_of(path.steps, is_gone)) &&
+          ++listings <= listings_max;
       was_pruned ? list_again() : catalog->note_damage(*damage.is_damaged, damage.error);
     }
   }

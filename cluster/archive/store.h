@@ -35,6 +35,10 @@ class Store {
 
   // Durably, and in one step. If it throws, the object may still appear, at any later time.
   virtual void put(const std::string& name, ByteSpan bytes) = 0;
+  // The same, for some of the rows of an object that exists. It gets that one's rights.
+  virtual void put_part_of(const std::string& /*whole*/, const std::string& name, ByteSpan bytes) {
+    put(name, bytes);
+  }
   // An object that the disk cannot read comes back empty, and so counts as damaged. One in cold storage is Errc::corrupt.
   virtual std::optional<std::string> get(const std::string& name) = 0;
   virtual void remove(

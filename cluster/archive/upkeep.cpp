@@ -65,9 +65,7 @@ class Pruner {
   // An object that is ahead of the head only counts as young.
   Pruner(Store& store, std::chrono::milliseconds keep, bool is_dry_run)
       : store_(store), is_dry_run_(is_dry_run) {
-    const auto head = catalog_.heads().find(head_name);
-    const uint64_t now = head != catalog_.heads().end() ? advanced(head->second.odometer).milliseconds
-                                                        : highest_odometer(catalog_);
+    const uint64_t now = odometer_.milliseconds;
     if (keep.count() != 0) odometer_min_ = now - std::min<uint64_t>(now, keep.count());
   }
 
@@ -76,16 +74,15 @@ class Pruner {
     if (store_.failed_reads() != failed_reads_)
       fail(Errc::io, store_.place(),
            "has an object that its disk cannot read, so nothing was pruned; verify it");
-    // One that is dated far ahead would stop all pruning until then, if its holder has been killed.
     is_all_held_ = std::ranges::any_of(names_in<HoldName>(store_), [&](const HoldName& hold) {
-      return hold.base == HoldName::all_bases && !has_lapsed(hold.time) &&
-             hold.time < now_ + HoldName::lifetime;
+      return hold.base == HoldName::all_bases && !has_lapsed(store_, hold, odometer_);
     });
     for (const Base* base : unneeded) remove({spelled(base->name)});
     for (const auto& [name, head] : catalog_.heads()) {
       if (name != head_name && !kept_ends_.contains(id_of(head.last)) && !is_recent(head)) remove({name});
     }
     finish_removals();
+    for (const LogObject& log : catalog_.logs()) cut_if_it_begins_early(log);
     read_holds();
     remove_parts();
     for (const LogObject& log : catalog_.logs()) {
@@ -94,12 +91,13 @@ class Pruner {
         return log.name.last.number > hold.numbers.low && log.name.parent.number < hold.numbers.high;
       });
     }
-    for (const auto& files : {catalog_.partial_files(), store_.list(HoldName::folder),
-                              store_.list(ClockNote::folder), store_.list(ReignName::folder),
-                              store_.list(YieldName::folder), store_.list(DatabaseName::folder)}) {
+    for (const auto& files :
+         {catalog_.partial_files(), store_.list(HoldName::folder), store_.list(ClockNote::folder),
+          store_.list(ReignName::folder), store_.list(YieldName::folder), store_.list(DatabaseName::folder),
+          store_.list(HomeName::folder), store_.list(OriginalName::folder)}) {
       for (const Listed& file : files) {
         const auto name = parse<PartialName>(file.name);
-        if (name && has_lapsed(name->time)) {
+        if (name && name->time + HoldName::lifetime < odometer_.read_at.time) {
           remove(file);
         } else if (file.name.starts_with(LogName::folder) || file.name.starts_with(PartName::folder)) {
           ++pruned_.held_objects;  // it has rows, and its writer may be alive
@@ -111,7 +109,12 @@ class Pruner {
   }
 
  private:
-  bool has_lapsed(RecordTime time) const { return time + HoldName::lifetime < now_; }
+  Odometer read_odometer() {
+    const auto head = catalog_.heads().find(head_name);
+    return head != catalog_.heads().end() ? advanced(head->second.odometer)
+                                          : Odometer{highest_odometer(catalog_), read_own_clock()};
+  }
+
   bool is_recent(RecordTime time, uint64_t odometer) const {
     return time >= since_ || odometer >= odometer_min_;
   }
@@ -169,14 +172,31 @@ class Pruner {
           !has_footing || &base == later[-1] || base.name.commit.number > first || is_recent(base.name);
       if (is_wanted && catalog_.is_on(path, base.name.commit)) kept_bases_.insert(base.name.id);
     }
-    for (const Path::Step& step : path.steps_after(first)) kept_logs_.insert(step.object);
+    for (const Path::Step& step : path.steps_after(first)) keep_after(first, *step.object);
     // The log is not read, so another archiver's object of the same commits may be the only sound one.
     for (const LogObject& log : catalog_.logs()) {
-      if (kept_logs_.contains(&log) || is_recent(log.name)) continue;
+      if (is_recent(log.name)) continue;
       if (log.name.last.number > first && log.name.parent.number < last.number &&
           (catalog_.is_on(path, log.name.last) || catalog_.is_on(path, log.name.parent)))
-        kept_logs_.insert(&log);
+        keep_after(first, log);
     }
+  }
+
+  void keep_after(CommitNumber first, const LogObject& log) {
+    CommitNumber& kept = kept_logs_.try_emplace(&log, first).first->second;
+    kept = std::min(kept, first);
+  }
+
+  // Its commits before the oldest base may have erased rows. Once the rest has an object of its own, it goes like any other.
+  void cut_if_it_begins_early(const LogObject& log) {
+    const auto kept = kept_logs_.find(&log);
+    if (kept == kept_logs_.end() || kept->second <= log.name.parent.number || is_recent(log.name)) return;
+    bool is_cut = is_dry_run_ || is_all_held_;
+    unrecorded(
+        "it is counted among those that stay",
+        [&] { is_cut = is_cut || put_commits_after(store_, log.name, kept->second); }, Errc::corrupt,
+        Errc::no_space, Errc::read_only, Errc::io);
+    is_cut ? void(kept_logs_.erase(kept)) : void(++pruned_.uncut_objects);
   }
 
   CommitNumber last_commit_before_period(const Path& path) {
@@ -211,7 +231,7 @@ class Pruner {
     }
     for (const auto& [name, bytes] : found) {
       if (const auto hold = parse<HoldName>(name))
-        has_lapsed(hold->time) ? remove({name, bytes}) : holds_.push_back(*hold);
+        has_lapsed(store_, *hold, odometer_) ? remove({name, bytes}) : holds_.push_back(*hold);
     }
   }
 
@@ -250,9 +270,9 @@ class Pruner {
 
   Store& store_;
   const bool is_dry_run_;
-  const RecordTime now_ = record_time_now();
   const uint64_t failed_reads_ = store_.failed_reads();
   Catalog catalog_{store_};
+  const Odometer odometer_ = read_odometer();
   // The period is given by a date or by the odometer.
   const std::optional<RecordedClocks> clocks_;
   const RecordTime since_ = UINT64_MAX;
@@ -262,7 +282,7 @@ class Pruner {
   std::vector<Base*> footings_;  // of each history that stays, the last base before the period
   std::set<uint64_t> kept_bases_;
   std::set<uint64_t> checked_bases_;
-  std::set<const LogObject*> kept_logs_;
+  std::map<const LogObject*, CommitNumber> kept_logs_;  // and the commit after which each is needed
   std::vector<HoldName> holds_;
   Pruned pruned_;
   std::vector<std::string> doomed_;
@@ -356,6 +376,8 @@ Catalog verify(Store& store, const OnProgress& on_progress, const Log& log) {
   Catalog catalog = settle(std::move(first), renewing);
   check_small_objects<OwnHeadName>(catalog);
   check_small_objects<DatabaseName>(catalog);
+  check_small_objects<HomeName>(catalog);
+  check_small_objects<OriginalName>(catalog);
   check_small_objects<LineageName>(catalog);
   check_small_objects<ReignName>(catalog);
   check_small_objects<YieldName>(catalog);

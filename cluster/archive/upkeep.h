@@ -18,8 +18,9 @@ Catalog verify(
 struct Pruned {
   uint64_t objects = 0;
   uint64_t bytes = 0;
-  uint64_t held_objects = 0;  // that would have gone too, but for a hold or a write that may be under way
-  uint64_t histories = 0;     // that stay since each could be the latest
+  uint64_t held_objects = 0;   // that would have gone too, but for a hold or a write that may be under way
+  uint64_t uncut_objects = 0;  // that stay whole, though they begin before the oldest base
+  uint64_t histories = 0;      // that stay since each could be the latest
 };
 
 // Leaves every moment from `since` on as restorable as it was, and in any case each commit that "the latest" could mean.

@@ -8,6 +8,7 @@
 #include "archive/restore.h"
 #include "archive/upkeep.h"
 #include "exit.h"
+#include "files/file_header.h"
 #include "formats/bytes.h"
 #include "formats/points.h"
 #include "formats/times.h"
@@ -100,21 +101,38 @@ void prune_archive(const Given& given) {
   const Pruned pruned = given.since.empty() ? prune(*store, given.keep, given.is_dry_run)
                                             : prune(*store, since, given.is_dry_run);
   cli::report_done(fmt::format(
-      "{} {} objects of {}{}{}\n", given.is_dry_run ? "would remove" : "removed", pruned.objects,
+      "{} {} objects of {}{}{}{}\n", given.is_dry_run ? "would remove" : "removed", pruned.objects,
       cli::size_text(static_cast<double>(pruned.bytes)),
       pruned.held_objects == 0 ? ""
                                : fmt::format("; {} more stay for a restore, a verification or a write that "
                                              "is under way, or that was within 10 minutes",
                                              pruned.held_objects),
+      pruned.uncut_objects == 0
+          ? ""
+          : fmt::format("; {} stay with commits from before the oldest base, since they are encrypted or "
+                        "could not be rewritten",
+                        pruned.uncut_objects),
       pruned.histories < 2
           ? ""
           : fmt::format("; {} histories stay, since each could be the latest", pruned.histories)));
 }
 
+// 0 if its header cannot be read, since a monitor needs no right to the rows.
+uint64_t id_of_database(const platform::Path& path) {
+  uint64_t id = 0;
+  unrecorded("the status is then taken to be this database's", [&] {
+    const std::optional<platform::File> file = platform::File::open(path, platform::Access::read);
+    if (const std::optional<FileHeader> header = file ? read_file_header(*file) : std::nullopt)
+      id = header->identity.database_id;
+  });
+  return id;
+}
+
 int show_status(const Given& given) {
+  const platform::Path path = platform::resolve_path(given.database);
   std::vector<Verdict> verdicts;
-  for (const Status& status : read_statuses(platform::resolve_path(given.database)))
-    verdicts.emplace_back(status, given.lag_seconds_max);
+  for (const Status& status : read_statuses(path))
+    verdicts.emplace_back(status, given.lag_seconds_max, id_of_database(path));
   if (verdicts.empty())
     fail(Errc::not_found, given.database,
          "is no database that has had an archiver; `wharf archive list` takes an archive's place");

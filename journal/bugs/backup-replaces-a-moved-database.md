@@ -6,8 +6,12 @@
 
 **Fix.** `PendingFile` exchanges the two names, looks at what came back, and undoes the exchange unless that is the file which it judged. A restore keeps openers out of its new file until then.
 
-**What is left.** Network and FUSE file systems still get a plain rename. A process that is killed between the two exchanges leaves the moved file as `NAME.wharf-partial`, which the next output of that name removes.
+A process that was killed between the two exchanges left the moved file as `NAME.wharf-partial`, which the next output of that name removed.
+Since 0.9 the exchange goes through `NAME.MARKS.wharf-aside`, whose marks are those of the new and the judged file. Any other file of that name is never removed.
 
-**Cost.** Four system calls for each file that is replaced.
+**What is left.** Network and FUSE file systems get a plain rename, as `operator/backup-on-a-share-replaces-a-moved-file` shows. bindfs was tried, and refuses an exchange.
+A hard link before the rename only moves the gap. Renaming the old file away first would close it, but a kill or a reader would then find no backup under that name, which is far likelier than this race.
 
-**Test.** `BackupOrder.ADatabaseThatGetsTheTargetsNameAtTheLastMomentIsKept`. The simulator's directory can exchange names too.
+**Cost.** Five system calls for each file that is replaced.
+
+**Test.** `BackupOrder.ADatabaseThatGetsTheTargetsNameAtTheLastMomentIsKept`, and `BackupOrder.OneThatIsKilledAfterItsExchange…`, which was seen to fail without the second fix. The simulator's directory can exchange names too.

@@ -12,6 +12,8 @@ using platform::File;
 constexpr size_t file_bytes = 4096;
 constexpr size_t text_bytes_max = (file_bytes - sizeof(Status::Figures)) / 2;
 constexpr size_t digest_offset = file_bytes - sizeof(uint64_t);
+constexpr size_t id_offset = digest_offset - sizeof(uint64_t);
+constexpr size_t error_bytes_max = text_bytes_max - (file_bytes - id_offset);
 constexpr size_t place_digits = 8;
 constexpr uint64_t lock_bytes = uint64_t{1} << 40;  // each archiver locks one of them
 constexpr size_t name_bytes_max = 200;
@@ -30,7 +32,8 @@ std::optional<Status> read_status(const platform::Path& path, uint64_t seed) {
     const auto figures = load<Status::Figures>(bytes.data());
     return Status{figures, bytes.substr(sizeof figures, figures.place_bytes),
                   bytes.substr(sizeof figures + text_bytes_max, figures.error_bytes),
-                  load<uint64_t>(&bytes[digest_offset])};
+                  load<uint64_t>(&bytes[digest_offset]),
+                  figures.error_bytes <= error_bytes_max ? load<uint64_t>(&bytes[id_offset]) : 0};
   }
   return std::nullopt;
 }
@@ -62,8 +65,8 @@ void StatusFile::write(Status status) {
   std::string bytes(file_bytes, '\0');
   Status::Figures& figures = status.figures;
   figures.place_bytes = status.place.copy(&bytes[sizeof figures], text_bytes_max);
-  figures.error_bytes =
-      status.last_error.copy(&bytes[sizeof figures + text_bytes_max], text_bytes_max - sizeof(uint64_t));
+  figures.error_bytes = status.last_error.copy(&bytes[sizeof figures + text_bytes_max], error_bytes_max);
+  store(&bytes[id_offset], status.database_id);
   store(&bytes[digest_offset], status.last_digest);
   store(bytes.data(), figures);
   const platform::Path& main = database_.path();

@@ -26,6 +26,7 @@ struct Status {
   std::string place;
   std::string last_error;
   uint64_t last_digest = 0;    // of the history that ends with `figures.last`. Releases before 0.7 leave it 0
+  uint64_t database_id = 0;    // of the database that it describes. Releases before 0.9 leave it 0
   bool is_unreadable = false;  // then `place` is the name of its file, and nothing else is known
 };
 

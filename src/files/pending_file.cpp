@@ -19,6 +19,7 @@ using platform::LockKind;
 using platform::Path;
 
 constexpr std::string_view suffix = ".wharf-partial";
+constexpr std::string_view aside_suffix = ".wharf-aside";
 constexpr int random_digits = 8;
 constexpr uint64_t pending_byte = uint64_t{1} << 60;  // apart from those that a database's handles lock
 
@@ -42,6 +43,31 @@ bool is_random_name(const Path& path, const Path& target) {
   uint32_t number = 0;
   std::from_chars(name.begin(), name.end(), number, 16);
   return path == random_name(target, number);
+}
+
+// The name from which a file is exchanged with the one that it replaces. It says which two those are, since a third may get
+// the target's name at the last moment, and must never pass for a leftover.
+Path aside_name(const Path& target, uint32_t one, uint32_t other) {
+  return platform::sibling_path(target, concat(".", std::hex, std::setfill('0'), std::setw(2 * random_digits),
+                                               uint64_t{one} << 32 | other, aside_suffix));
+}
+
+uint32_t mark_of(platform::FileIdentity identity) {
+  return checksum(bytes_of(identity.inode));  // a device's number may change at a restart
+}
+
+// Whether it has such a name, and is one of its two files.
+bool is_set_aside(const Path& path, const Path& target) {
+  constexpr size_t digits = size_t{2} * random_digits;
+  std::string_view name = path.name();
+  if (!name.ends_with(aside_suffix) || name.size() < aside_suffix.size() + digits) return false;
+  name = name.substr(name.size() - aside_suffix.size() - digits, digits);
+  uint64_t marks = 0;
+  std::from_chars(name.begin(), name.end(), marks, 16);
+  const uint32_t one = marks >> 32, other = marks;
+  const std::optional<platform::FileIdentity> found =
+      path == aside_name(target, one, other) ? platform::identity_at(path) : std::nullopt;
+  return found && (mark_of(*found) == one || mark_of(*found) == other);
 }
 
 // Of two who take a shared lock, at least one sees the other. The last holder may have published the file, or removed it.
@@ -105,7 +131,8 @@ PendingFile::Leftovers PendingFile::remove_leftovers(const Path& target) {
   std::vector<Path> paths;
   unrecorded(
       "the usual name is still tried", [&] { paths = platform::neighbours_of(target); }, Errc::io);
-  std::erase_if(paths, [&](const Path& path) { return !is_random_name(path, target); });
+  std::erase_if(
+      paths, [&](const Path& path) { return !is_random_name(path, target) && !is_set_aside(path, target); });
   paths.push_back(usual_name(target));
   Leftovers found;
   for (const Path& path : paths) remove_if_abandoned(path, found);
@@ -121,16 +148,21 @@ PendingFile::PendingFile(Path path, const std::string& temporary_name, std::span
 
 PendingFile::~PendingFile() {
   unrecorded("the next output of that name removes it", [&] {
-    if (published_ || !file_.has_its_name()) return;
-    platform::remove_file(file_.path());
+    if (published_ || !has_temporary_name()) return;
+    platform::remove_file(temporary_);
     file_.sync_removal();
   });
 }
 
+bool PendingFile::has_temporary_name() const {
+  return temporary_ == file_.path() ? file_.has_its_name()
+                                    : platform::identity_at(temporary_) == file_.status().identity;
+}
+
 // If it was deleted, its name may be that of another's unfinished file.
 void PendingFile::check_is_ours() const {
-  if (file_.has_its_name()) return;
-  fail(Errc::busy, file_.path(), "was deleted or replaced while it was being written, so ", path_.name(),
+  if (has_temporary_name()) return;
+  fail(Errc::busy, temporary_, "was deleted or replaced while it was being written, so ", path_.name(),
        " was left untouched; try again");
 }
 
@@ -151,7 +183,7 @@ bool PendingFile::is_temporary(const Path& path) {
 }
 
 bool PendingFile::is_unfinished(const Path& path, const Path& target) {
-  return path == usual_name(target) || is_random_name(path, target);
+  return path == usual_name(target) || is_random_name(path, target) || is_set_aside(path, target);
 }
 
 // Another file may get the name at the last moment, and a rename would destroy that unseen. An exchange can be undone.
@@ -160,23 +192,29 @@ bool PendingFile::replace(const File& judged) {
   const platform::FileIdentity expected = judged.status().identity;
   reached("pending_file.replaces");
   // The lock keeps it from passing for a leftover while it has the temporary name.
-  if (file_.file_system() == platform::FileSystemKind::network ||
-      !judged.try_lock(pending_byte, 1, LockKind::shared) || !platform::exchange_names(file_.path(), path_)) {
-    platform::rename_file(file_.path(), path_);
+  const bool may_exchange = file_.file_system() != platform::FileSystemKind::network &&
+                            judged.try_lock(pending_byte, 1, LockKind::shared);
+  if (may_exchange && is_temporary(file_.path())) {
+    const Path aside = aside_name(path_, mark_of(file_.status().identity), mark_of(expected));
+    if (aside != temporary_ && !platform::rename_to_free_name(temporary_, aside)) fail_taken(aside);
+    temporary_ = aside;
+  }
+  if (!may_exchange || !platform::exchange_names(temporary_, path_)) {
+    platform::rename_file(temporary_, path_);
     return true;
   }
   reached("pending_file.exchanged");
-  if (platform::identity_at(file_.path()).value_or(expected) == expected) {
-    platform::remove_file(file_.path());
+  if (platform::identity_at(temporary_).value_or(expected) == expected) {
+    platform::remove_file(temporary_);
     return true;
   }
   if (platform::identity_at(path_) != file_.status().identity ||
-      !platform::exchange_names(file_.path(), path_)) {
+      !platform::exchange_names(temporary_, path_)) {
     fail(Errc::busy, path_,
          "changed hands while it was being replaced, and an earlier file of that name is now ",
-         file_.path().name(), "; move that away if it is needed, and try again");
+         temporary_.name(), "; move that away if it is needed, and try again");
   }
-  file_.sync_directory(file_.path());
+  file_.sync_directory(temporary_);
   return false;
 }
 
@@ -191,7 +229,7 @@ void PendingFile::publish(const Claim& claim) {
     reached("pending_file.before_rename");
     check_is_ours();
     if (!replaced) {
-      published_ = platform::rename_to_free_name(file_.path(), path_);
+      published_ = platform::rename_to_free_name(temporary_, path_);
     } else if (replaced->has_its_name()) {
       published_ = replace(*replaced);
     }

@@ -2,6 +2,7 @@
 //
 // Until then it is called NAME.wharf-partial, and is locked. One that a killed process left behind is removed by the next
 // attempt. If it cannot be, the new file is NAME.RANDOM.wharf-partial, so nothing that is found there stops the work.
+// If it replaces a file, the two are exchanged through the name NAME.MARKS.wharf-aside.
 //
 // Backups go to the least capable file systems that people have. So this asks only for a new file, writes, a sync and a
 // rename, and relies on no mode and, after the rename, on no inode number.
@@ -52,12 +53,14 @@ class PendingFile {
   static Leftovers remove_leftovers(const platform::Path& target);
 
  private:
+  bool has_temporary_name() const;
   void check_is_ours() const;
   bool replace(const platform::File& judged);  // false if another file has the name by now
 
   platform::Path path_;
   const std::unique_ptr<PacedWriter> writer_;
   const platform::File& file_ = writer_->file();
+  platform::Path temporary_ = file_.path();
   bool published_ = false;
 };
 

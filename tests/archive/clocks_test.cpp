@@ -161,6 +161,24 @@ TEST_F(SetClock, ThatStepsBackUnseenRefusesATimeThatCameTwice) {
   }
 }
 
+TEST_F(SetClock, ThatIsSetAndSetBackBetweenTwoRoundsRefusesATimeThatWasReadMeanwhile) {
+  const std::string wanted = commit();
+  const RecordTime time = true_time() + hour / 2;
+  archive();
+  set_error(hour / 2);
+  std::vector<int64_t> seen;
+  {
+    ClockWatch watch;
+    await("the watch to look", [&] { return !(seen = watch.take_settings()).empty(); });
+  }
+  set_error(0);
+  streamer_.value().add_settings(seen);
+  commit();
+  pass(hour);
+  archive();
+  EXPECT_THAT(at(time), is_refused_with(wanted));
+}
+
 TEST_F(SetClock, ThatStepsBackAcrossARestartRefusesATimeThatCameTwice) {
   commit();
   pass(hour);
@@ -289,6 +307,19 @@ TEST_F(SetClock, ThatStepsFarBackKeepsNoErasedRow) {
   take_own_base();
   prune(*store_, 0s, false);
   EXPECT_FALSE(has(secret));
+}
+
+TEST_F(SetClock, OfAPrunerNeitherEndsNorProlongsAHold) {
+  for (const int64_t error : {hour, -day}) {
+    set_error(0);
+    const Hold hold(*store_, 7, {}, [](const std::string& line) { ADD_FAILURE() << line; });
+    put_object(*store_, spelled(PartName{7, 0}), {});
+    set_error(error);
+    EXPECT_EQ(prune(*store_, 1000h, false).held_objects, 1U);
+    pass(HoldName::lifetime + second);
+    EXPECT_EQ(prune(*store_, 1000h, false).held_objects, 0U);
+    EXPECT_FALSE(store_->get(spelled(PartName{7, 0})));
+  }
 }
 
 TEST_F(SetClock, From1970AtEachBootStillPrunes) {

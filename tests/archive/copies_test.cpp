@@ -69,6 +69,18 @@ TEST_F(Archive, ABaseLeavesTheSizeOfTheKeptLog) {
   expect_command({"archive", "base", path_, place_}, 0, "there is a gap");
 }
 
+TEST_F(Archive, StatusVouchesForNoDatabaseThatHasReplacedItsOwn) {
+  const Words status{"archive", "status", path_, "--max-lag", "3600"};
+  write();
+  take_base();
+  database_.reset();
+  expect_command({"restore", path_, "--replace", "--archive", place_}, 0);
+  write();
+  expect_command(status, 1, "has been replaced");
+  take_base();
+  expect_command(status, 0);
+}
+
 TEST_F(Archive, WhoseStatusCannotBeReadCountsAsBehind) {
   write();
   take_base();
@@ -215,9 +227,38 @@ TEST_F(Copies, OneBaseOfOneThatWasRestoredElsewherePrunesNoHistory) {
     const State staged = write(commits);
     take_base();
     use(live);
+    EXPECT_THAT(expect_command(restoring("latest"), 2, last.point), HasSubstr(staged.point));
+    fs::remove_all(place_ + "/original");  // as if the copy were on another host
     expect_restores("latest", staged);
     expect_command({"archive", "prune", place_, "--keep", "0s"}, 0, "2 histories");
     expect_restores(last.point, last);
+    fs::remove_all(place_);
+  }
+}
+
+TEST_F(Copies, OneThatCommitsTakesOverOnlyOnceItsOriginalHasGone) {
+  const std::string live = path_, staging = directory_.file("staging/port.db");
+  for (const bool is_restored : {true, false}) {
+    use(live);
+    write();
+    take_base();
+    const State last = write();
+    Relay(path_, place_).stop();
+    copy("live", "staging");
+    if (is_restored) expect_command({"restore", staging, "--replace", "--archive", place_}, 0);
+    use(staging);
+    write();
+    take_base();
+    const State staged = write();
+    take_base();
+    expect_command(restoring("latest"), 2, last.point);
+    expect_command({"archive", "prune", place_, "--keep", "0s"}, 0, "2 histories");
+    expect_restores(last.point, last);
+    expect_command(restoring("latest"), 2, last.point);
+
+    is_restored ? void(expect_command({"archive", "forget", live}, 0)) : void(fs::remove(live));
+    take_base();
+    expect_restores("latest", staged);
     fs::remove_all(place_);
   }
 }
@@ -255,6 +296,7 @@ TEST_F(Copies, ARestoredOneTakesOverByABaseOnlyOnceItIsWritten) {
     const State mended = write();
     take_base();
     use(directory_.file("audit.db"));
+    expect_command({"archive", "forget", live}, 0);
     expect_command({"restore", path_, bad, "--replace"}, 0);
     const State audited = writes ? write() : State(database());
     take_base();

@@ -14,6 +14,7 @@
 namespace {
 thread_local std::vector<std::filesystem::path>* synced = nullptr;
 thread_local int removals_synced = 0;
+thread_local std::function<void()> at_next_sync;  // once
 thread_local std::function<void()> at_next_head;  // once, as it is synced
 
 std::filesystem::path path_of(int fd) {
@@ -22,6 +23,7 @@ std::filesystem::path path_of(int fd) {
 }  // namespace
 
 extern "C" int fsync(int fd) {
+  if (at_next_sync) std::exchange(at_next_sync, {})();
   if (struct stat status{}; fstat(fd, &status) == 0 && status.st_nlink == 0) {
     ++removals_synced;
   } else if (synced != nullptr) {
@@ -48,6 +50,21 @@ TEST_F(Archive, InAFolderThatIsMovedAwayAWriteStillEnds) {
   at_next_head = [&] { fs::rename(place_, directory_.file("moved")); };
   store->put(head_name, std::string_view("new"));
   EXPECT_EQ(file_text(directory_.file("moved/head/head")), "new");
+}
+
+TEST_F(Archive, InAFolderAWriteOutlastsAPruningOfItsFolderOrItsPartialFile) {
+  fs::create_directory(place_);
+  const std::unique_ptr<Store> store = open_store({place_});
+  at_next_sync = [&] {
+    at_next_sync = [&] { EXPECT_TRUE(fs::remove(place_ + "/log/shelf")); };
+  };  // as each folder is made
+  store->put("log/shelf/object", std::string_view("rows"));
+  EXPECT_FALSE(at_next_sync);
+  EXPECT_EQ(store->get("log/shelf/object"), "rows");
+
+  at_next_head = [&] { fs::remove(files_in("head").at(0)); };
+  store->put(head_name, std::string_view("new"));
+  EXPECT_EQ(store->get(head_name), "new");
 }
 
 TEST_F(Archive, InAFolderThatIsMovedAwayABaseFails) {

@@ -223,14 +223,19 @@ TEST(Listing, ShowsNoDamageOrGapBesideASlowPruning) {
   prune(store, model.clock - 30, false);
   const std::vector<std::string> doomed = store.removed;
   ASSERT_GT(doomed.size(), 20U);
+  auto written = store.objects;  // before it removed any of the log
+  std::erase_if(written, [&](const auto& each) { return whole.contains(each.first); });
 
   for (size_t start = 0; start < 2 * whole.size(); ++start) {
     for (const bool verifies : {false, true}) {
       store.objects = whole;
       size_t calls = 0;
       store.before_call = [&] {
-        if (const size_t call = calls++; call >= start && call - start < doomed.size())
-          store.objects.erase(doomed[call - start]);
+        const size_t call = calls++;
+        if (call < start || call - start >= doomed.size()) return;
+        if (doomed[call - start].starts_with(LogName::folder))
+          store.objects.insert(written.begin(), written.end());
+        store.objects.erase(doomed[call - start]);
       };
       Catalog catalog = verifies ? verify(store, {}) : survey(store);
       const std::string text = contents_as_text(catalog);

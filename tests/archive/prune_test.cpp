@@ -102,6 +102,46 @@ TEST_F(Pruning, ExpiresErasedRowsAfterACompactionAndABase) {
   expect_restores("latest", State(database()));
 }
 
+TEST_F(Pruning, CutsErasedRowsFromAnObjectThatReachesPastTheBase) {
+  const std::string secret = "a secret that must go";
+  const std::string before = directory_.file("before");
+  const Table people = database().table("people");
+  take_base();
+  fs::copy(place_, before, fs::copy_options::recursive);
+  database().update([&](Transaction& change) { change.put(people, "Ada", secret); });
+  database().update([&](Transaction& change) { change.erase(people, "Ada"); });
+  EXPECT_TRUE(caught([&] { compact(database()); }, Errc::busy));  // since the archive is behind
+  take_base();
+  const State based(database());
+  // As an archiver that was paused after reading the head sees it.
+  for (const char* folder : {"/head", "/log"}) {
+    fs::remove_all(place_ + folder);
+    fs::copy(before + folder, place_ + folder, fs::copy_options::recursive);
+  }
+  const State last = write();
+  Relay(path_, place_).stop();
+  for (const std::string& file : files_in("log")) fs::permissions(file, fs::perms{0640});
+  EXPECT_TRUE(is_stored(secret));
+  EXPECT_THAT(expect_command({"archive", "prune", place_, "--keep", "0s"}, 0), Not(HasSubstr("stay")));
+  EXPECT_FALSE(is_stored(secret));
+  for (const std::string& file : files_in("log")) EXPECT_EQ(fs::status(file).permissions(), fs::perms{0640});
+  expect_command({"archive", "verify", place_}, 0);
+  expect_restores(based);
+  expect_restores(last);
+}
+
+TEST_F(Pruning, KeepsAnIdleMomentThatOnlyTheNewestBaseAnswersFor) {
+  const State idle(database());
+  database_.reset();
+  expect_command({"checkpoint", path_}, 0);
+  take_base();
+  expect_command({"archive", "prune", place_, "--since", idle.time}, 0);
+  expect_command({"restore", path_, "--replace", "--archive", place_}, 0);
+  write();
+  take_base();
+  expect_restores(idle.time, idle);
+}
+
 TEST_F(Pruning, ARestoreGoesThroughACompactionAndTheStartOfAFeed) {
   expect_command({"drop", path_, "rows"}, 0);
   expect_command({"compact", path_}, 4, "was compacted, but its log keeps erased rows");

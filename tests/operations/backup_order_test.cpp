@@ -320,6 +320,34 @@ TEST_F(BackupOrder, ADatabaseThatGetsTheTargetsNameAtTheLastMomentIsKept) {
   }
 }
 
+TEST_F(BackupOrder, OneThatIsKilledAfterItsExchangeLeavesOnlyTheReplacedFileToBeRemoved) {
+  set_day("db", "monday");
+  const auto others = [&] {
+    std::vector<std::string> names;
+    for (const fs::directory_entry& entry : fs::directory_iterator(fs::path(file("db")).parent_path())) {
+      if (entry.path().filename().string().starts_with("target.")) names.push_back(entry.path());
+    }
+    return names;
+  };
+  for (const bool is_moved : {false, true}) {
+    back_up("db", "target");
+    set_day("other", "another database's");
+    const std::string bytes = read_file(file("other"));
+    Child child([&] {
+      instrumented::on_step([&](std::string_view step) {
+        if (is_moved && step == "pending_file.replaces") fs::rename(file("other"), file("target"));
+        if (step == "pending_file.exchanged") _exit(0);
+      });
+      back_up("db", "target");
+    });
+    ASSERT_TRUE(child.succeeds());
+    ASSERT_EQ(others().size(), 1U);
+    back_up("db", "target");
+    ASSERT_EQ(others().size(), is_moved ? 1U : 0U);
+    EXPECT_TRUE(!is_moved || read_file(others().front()) == bytes);
+  }
+}
+
 // Fails `count` reads in a row.
 class FailingPages final : public PageReader {
  public:

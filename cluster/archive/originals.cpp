@@ -1,0 +1,63 @@
+#include "archive/originals.h"
+
+#include "files/archive_status.h"
+#include "platform/output.h"
+
+namespace wharf::archive {
+
+void Originals::arrive(uint64_t serial) {
+  const std::string& own_path = own_.path().text();
+  std::vector<HomeName> homes = names_in<HomeName>(store_);
+  std::ranges::sort(homes, {}, &HomeName::serial);
+  const auto own = std::ranges::find(homes, checksum(own_path), &HomeName::path);
+  if (own == homes.end()) {
+    if (!homes.empty()) serial = std::max(serial, homes.back().serial + 1);
+    put_object(store_, spelled(HomeName{serial, checksum(own_path)}), own_path);
+  }
+  std::vector<std::string> paths;
+  for (auto home = homes.begin(); home != own; ++home)
+    unrecorded(
+        "verify reports it", [&] { paths.push_back(get_object(store_, spelled(*home))); }, Errc::corrupt);
+  noted_ = names_in<OriginalName>(store_);
+  earlier_ = std::move(paths);
+}
+
+std::optional<OriginalName> Originals::look_at(const std::string& path, replica::Tap& tap) const {
+  std::vector<Status> statuses;
+  unrecorded("what cannot be seen is taken to be gone", [&] {
+    const platform::Path other = platform::resolve_path(path);
+    const platform::FileIdentity own = own_.status().identity;
+    if (platform::identity_at(other).value_or(own) != own) statuses = read_statuses(other);
+  });
+  const auto status = std::ranges::find(statuses, store_.full_name(), &Status::place);
+  if (status == statuses.end() || status->last_digest == 0) return std::nullopt;
+  const Point last = status->figures.last;
+  const bool is_held = tap.holds({last.number, status->last_digest}) == replica::Holds::yes;
+  if (is_held && tap.confirmed().commit == last.number) return std::nullopt;  // there is no other history yet
+  return OriginalName{checksum(path), {last.number, status->last_digest}, is_held ? 1U : 0U};
+}
+
+void Originals::note(replica::Tap& tap, const Moment& last, uint64_t serial) {
+  if (!earlier_) arrive(serial);
+  const auto withdraw = [&](uint64_t path, const auto& stands) {
+    for (size_t at = noted_.size(); at-- > 0;) {
+      if (noted_[at].path != path || stands(noted_[at])) continue;
+      store_.remove({spelled(noted_[at])});
+      noted_.erase(noted_.begin() + static_cast<ptrdiff_t>(at));
+    }
+  };
+  for (const std::string& path : earlier_.value()) {
+    const std::optional<OriginalName> found = look_at(path, tap);
+    const auto is_found = [&](const OriginalName& each) {
+      return found && each.path == found->path && each.last == found->last;
+    };
+    if (found && std::ranges::none_of(noted_, is_found)) {
+      put_object(store_, spelled(*found), {});
+      noted_.push_back(*found);
+    }
+    withdraw(checksum(path), is_found);
+  }
+  withdraw(checksum(own_.path().text()), [&](const OriginalName& each) { return each.last == id_of(last); });
+}
+
+}  // namespace wharf::archive
