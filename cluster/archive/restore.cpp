@@ -5,6 +5,7 @@
 #include "history/tokens.h"
 #include "log/delta.h"
 #include "ops/backup/restore_target.h"
+#include "platform/trust.h"
 #include "tree/page_use.h"
 #include "tree/space.h"
 
@@ -54,9 +55,7 @@ class Attempt {
         path_(path),
         hold_(store, base_.name.id, {base_.name.commit.number, path.last.number}, request.log),
         manifest_(blaming(base_.is_damaged, [&] { return read_manifest(store, base_.name); })),
-        source_(store.file_of(path.steps.empty() ? spelled(base_.name)
-                                                 : spelled(path.steps.back().object->name))),
-        target_(request.target, request.options, source_ ? Sources{&*source_} : Sources(),
+        target_(request.target, request.options, open_sources(),
                 [](const platform::File& file) { return file.status().size == 0 ? nullptr : "exists"; }),
         changes_(target_.path(), manifest_.part_pages, request.memory_bytes) {}
 
@@ -78,7 +77,22 @@ class Attempt {
   }
 
  private:
-  using Sources = std::vector<const platform::File*>;
+  // The result is no more open than any object that its rows come from. The rights of encrypted ones say nothing, so then it is private.
+  std::vector<const platform::File*> open_sources() {
+    std::vector<const platform::File*> sources;
+    if (!store_.keys.to_decrypt.empty()) return sources;
+    const auto add = [&](const std::string& name) {
+      std::optional<platform::File> file = store_.file_of(name);
+      if (!file) return;
+      const uint64_t rights = platform::digest_of_rights(*file);
+      if (const auto [entry, is_new] = source_by_rights_.try_emplace(rights, std::move(*file)); is_new)
+        sources.push_back(&entry->second);
+    };
+    add(spelled(base_.name));
+    for (const Path::Step& step : path_.steps_after(base_.name.commit.number))
+      add(spelled(step.object->name));
+    return sources;
+  }
 
   void advance(uint64_t bytes) {
     target_.meter().skip(bytes);
@@ -212,7 +226,7 @@ class Attempt {
   Base& base_ = *path_.bases.back();
   Hold hold_;
   const Manifest manifest_;
-  const std::optional<platform::File> source_;
+  std::map<uint64_t, platform::File> source_by_rights_;
   ops::RestoreTarget target_;
   SortedChanges changes_;
   uint64_t features_ = manifest_.root_features;

@@ -6,20 +6,21 @@
 #include <sys/un.h>
 #include <unistd.h>
 
-#include <array>
+#include "platform/trust.h"
 
 namespace wharf::cluster {
 namespace {
 
-constexpr const char* socket_name = "socket";
+constexpr const char* for_owner = "socket-of-owner";  // which relays of release 0.8 lack
+constexpr const char* for_readers = "socket";
 constexpr size_t visitors_max = 16;
 constexpr Time visit_max = std::chrono::seconds(1);
 constexpr size_t answer_bytes_max = 1 << 20;
 
 // By way of the descriptor, since a socket's path may have only 107 bytes.
-sockaddr_un address_in(const Descriptor& directory) {
+sockaddr_un address_in(const Descriptor& directory, const char* name) {
   sockaddr_un address{.sun_family = AF_UNIX};
-  const std::string path = "/proc/self/fd/" + std::to_string(directory.number()) + "/" + socket_name;
+  const std::string path = "/proc/self/fd/" + std::to_string(directory.number()) + "/" + name;
   path.copy(address.sun_path, sizeof address.sun_path - 1);
   return address;
 }
@@ -54,49 +55,54 @@ short events_of(const Descriptor& socket, Time timeout) {
 }  // namespace
 
 AdminSocket::AdminSocket(const StateDirectory& state_dir)
-    : directory_(open_directory(state_dir), "open " + state_dir.directory().string()),
-      listener_(local_socket()) {
-  unlinkat(directory_.number(), socket_name,
+    : path_(state_dir.directory()),
+      directory_(open_directory(state_dir), "open " + path_.string()),
+      entrances_{listen_at(for_owner), listen_at(for_readers)} {}
+
+AdminSocket::Entrance AdminSocket::listen_at(const char* name) const {
+  Descriptor listener = local_socket();
+  unlinkat(directory_.number(), name,
            0);  // with no sync, since commits may await this start. Or else bind fails
-  const sockaddr_un address = address_in(directory_);
-  if (bind(listener_.number(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0 ||
-      fchmodat(directory_.number(), socket_name, mode_, 0) != 0 || listen(listener_.number(), SOMAXCONN) != 0)
-    refuse_with_errno("make a socket in " + state_dir.directory().string());
+  const sockaddr_un address = address_in(directory_, name);
+  if (bind(listener.number(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0 ||
+      fchmodat(directory_.number(), name, S_IRUSR | S_IWUSR, 0) != 0 ||
+      listen(listener.number(), SOMAXCONN) != 0)
+    refuse_with_errno("make a socket in " + path_.string());
+  return {name, std::move(listener)};
 }
 
 AdminSocket::~AdminSocket() {
-  unlinkat(directory_.number(), socket_name, 0);  // or else the next relay does
+  for (const Entrance& entrance : entrances_)
+    unlinkat(directory_.number(), entrance.name, 0);  // or else the next relay does
 }
 
-// To connect takes the right to write. Where a mode cannot name just the readers, it lets in everybody, as the database's door does.
-void AdminSocket::open_to(const Readers& readers) {
-  struct stat own {};
-  if (fstatat(directory_.number(), socket_name, &own, AT_SYMLINK_NOFOLLOW) != 0) return;
-  const bool has_group = (readers.mode & S_IRGRP) != 0;
-  const bool has_others =
-      (readers.mode & S_IROTH) != 0 || readers.has_list || (has_group && readers.group != own.st_gid);
-  const mode_t mode = has_others ? 0666 : has_group ? 0660 : 0600;
-  if (std::exchange(mode_, mode) != mode && fchmodat(directory_.number(), socket_name, mode, 0) != 0)
-    refuse_with_errno("set the mode of the relay's socket");
+void AdminSocket::open_to_readers_of(const platform::File& main) {
+  const uint64_t rights = platform::digest_of_rights(main);
+  const platform::Path socket = address_in(directory_, for_readers).sun_path;
+  if (rights == rights_ || !platform::owner_at(socket)) return;
+  platform::open_socket_to_readers(socket, main);
+  rights_ = rights;
 }
 
 void AdminSocket::serve(const Answer& answer, Time now) {
-  while (visitors_.size() < visitors_max) {
-    std::optional<Descriptor> socket = accept_from(listener_);
-    if (!socket) break;
-    visitors_.push_back({std::move(*socket), now});
+  for (Entrance& entrance : entrances_) {
+    while (entrance.visitors.size() < visitors_max) {
+      std::optional<Descriptor> socket = accept_from(entrance.listener);
+      if (!socket) break;
+      entrance.visitors.push_back({std::move(*socket), now});
+    }
+    entrance.visitors.remove_if([&](const Visitor& visitor) {
+      const short events = events_of(visitor.socket, {});
+      if (events != POLLIN) return events != 0 || now - visitor.came_at > visit_max;
+      std::array<char, 1024> request{};
+      const ssize_t size = recv(visitor.socket.number(), request.data(), request.size(), 0);
+      if (size <= 0) return true;
+      const std::string text = answer(std::string(request.data(), size), is_trusted(visitor.socket));
+      send(visitor.socket.number(), text.data(), text.size(),
+           MSG_NOSIGNAL);  // the asker reports a missing answer
+      return true;
+    });
   }
-  visitors_.remove_if([&](const Visitor& visitor) {
-    const short events = events_of(visitor.socket, {});
-    if (events != POLLIN) return events != 0 || now - visitor.came_at > visit_max;
-    std::array<char, 1024> request{};
-    const ssize_t size = recv(visitor.socket.number(), request.data(), request.size(), 0);
-    if (size <= 0) return true;
-    const std::string text = answer(std::string(request.data(), size), is_trusted(visitor.socket));
-    send(visitor.socket.number(), text.data(), text.size(),
-         MSG_NOSIGNAL);  // the asker reports a missing answer
-    return true;
-  });
 }
 
 AdminAnswer ask_relay(const StateDirectory& state_dir, const std::string& request, Time timeout) {
@@ -104,8 +110,11 @@ AdminAnswer ask_relay(const StateDirectory& state_dir, const std::string& reques
   if (number < 0 && errno == ENOENT) return {};
   const Descriptor directory(number, "open " + state_dir.directory().string());
   const Descriptor socket = local_socket();
-  const sockaddr_un address = address_in(directory);
-  if (connect(socket.number(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) {
+  const auto try_connect = [&](const char* name) {
+    const sockaddr_un address = address_in(directory, name);
+    return connect(socket.number(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
+  };
+  if (!try_connect(for_owner) && !try_connect(for_readers)) {
     if (errno == ENOENT || errno == ECONNREFUSED) return {};
     if (errno == EAGAIN) return {.has_relay = true};
     refuse_with_errno("reach the relay through " + state_dir.directory().string());

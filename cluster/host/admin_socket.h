@@ -1,12 +1,14 @@
 // The local socket in a relay's StateDirectory, through which `wharf cluster` asks it something. A request is a word and any argument, and its
 // answer is one message. The database's readers may ask, and the relay is told whether that is its own user or root.
+// Those two have a second socket to themselves, so that no reader can fill their queue.
 #pragma once
 
+#include <array>
 #include <functional>
 #include <list>
 
-#include "host/rights.h"
 #include "host/state_directory.h"
+#include "platform/file.h"
 #include "protocol/context.h"
 
 namespace wharf::cluster {
@@ -21,7 +23,7 @@ class AdminSocket {
   AdminSocket& operator=(const AdminSocket&) = delete;
   ~AdminSocket();
 
-  void open_to(const Readers& readers);  // until then it is private
+  void open_to_readers_of(const platform::File& main);  // until then it is private
   // Answers whatever has been asked, and waits for nobody. A request whose asker has given up is dropped.
   void serve(const Answer& answer, Time now);
 
@@ -31,10 +33,18 @@ class AdminSocket {
     Time came_at;
   };
 
+  struct Entrance {
+    const char* name;
+    Descriptor listener;
+    std::list<Visitor> visitors{};
+  };
+
+  Entrance listen_at(const char* name) const;
+
+  std::filesystem::path path_;
   Descriptor directory_;
-  Descriptor listener_;
-  mode_t mode_ = 0600;
-  std::list<Visitor> visitors_;
+  std::array<Entrance, 2> entrances_;
+  uint64_t rights_ = 0;  // a digest of the database's, when the readers' socket last got them
 };
 
 struct AdminAnswer {

@@ -70,7 +70,7 @@ void copy_files(const StateDirectory& state_dir, const platform::Path& copy) {
 
 // A backup has only what is confirmed. The rest is confirmed in a copy, since the fork may yet fail.
 void back_up_all_that_is_stored(const StateDirectory& state_dir) {
-  const fs::path folder = state_dir.directory() / "fork-copy";
+  const fs::path folder = state_dir.directory() / fork_copy_name;
   fs::remove_all(folder);
   if (mkdir(folder.c_str(), S_IRWXU) != 0) refuse_with_errno("make " + folder.string());
   const ScopeExit tidy([&]() noexcept {

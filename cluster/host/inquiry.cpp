@@ -2,8 +2,9 @@
 
 #include <csignal>
 #include <future>
-#include <sstream>
 #include <thread>
+
+#include "net/url_host.h"
 
 namespace wharf::cluster {
 namespace {
@@ -67,10 +68,7 @@ std::optional<Greeting> greet_other(const RelayOptions& options, const std::stri
 }  // namespace
 
 std::vector<std::string> etcd_urls_of(const Greeting& greeting) {
-  std::vector<std::string> urls;
-  std::istringstream stream(greeting.etcd);
-  for (std::string url; std::getline(stream, url, ',');) urls.push_back(url);
-  return urls;
+  return split_urls(greeting.etcd);
 }
 
 bool shows_quorum(const RelayOptions& options, const Greeting& greeting) {

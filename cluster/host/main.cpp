@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
+#include <iostream>
 #include <thread>
 
 #include "exit.h"
@@ -14,6 +15,7 @@
 #include "host/glance.h"
 #include "host/service.h"
 #include "host/while_primary.h"
+#include "net/url_host.h"
 #include "terminal.h"
 
 namespace wharf::cluster {
@@ -80,9 +82,12 @@ Time time_of(double seconds) {
 }
 
 void add_etcd_options(CLI::App& app, EtcdOptions& etcd) {
-  app.add_option("--etcd", etcd.endpoints,
-                 "Have commits wait for a quorum, and this etcd elect the primary. It is remembered")
-      ->delimiter(',')
+  const auto take_urls = [&etcd](const std::vector<std::string>& lists) {
+    for (const std::string& list : lists) std::ranges::copy(split_urls(list), back_inserter(etcd.endpoints));
+  };
+  app.add_option_function<std::vector<std::string>>(
+         "--etcd", take_urls,
+         "Have commits wait for a quorum, and this etcd elect the primary. It is remembered")
       ->allow_extra_args(false)
       ->type_name("URL,...");
   app.add_option("--etcd-ca", etcd.authority_file, "For https: the authority that signed etcd's certificate")
@@ -373,11 +378,22 @@ int run(int argument_count, char** arguments) {
     } else {
       add_relay_options(app);
     }
-    app.parse(argument_count, arguments);
+    // Every user of the machine can read a command line.
+    std::vector<std::string> words;
+    for (int index = argument_count - 1; index > 0; --index) {  // in the order that the parser wants
+      words.emplace_back(arguments[index]);
+      blot_out_passwords({arguments[index], words.back().size()});
+    }
+    app.parse(words);
     cli::flush_out();
     return result;
   } catch (const CLI::ParseError& error) {
-    return app.exit(error) == 0 ? success : bad_input;
+    std::ostringstream complaint;
+    const int status = app.exit(error, std::cout, complaint);
+    std::string text = complaint.str();
+    blot_out_passwords(text);
+    std::cerr << text;
+    return status == 0 ? success : bad_input;
   } catch (const Refused& error) {
     return complain(error, bad_input);
   } catch (const Error& error) {

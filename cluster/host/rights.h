@@ -1,23 +1,18 @@
-// Who may read a host's database, for what cannot simply copy the main file's rights: a socket, and another host's first copy.
+// Who may read a host's database, for another host's first copy, which cannot simply take the main file's rights.
 #pragma once
 
-#include <sys/types.h>
-
+#include <filesystem>
 #include <map>
 
 #include "protocol/messages.h"
 
 namespace wharf::cluster {
 
-struct Readers {
-  mode_t mode = 0;  // with an access list, only the owner's bits. 0 if there is no database
-  gid_t group = 0;
-  bool has_list = false;
-};
-
-// These throw Refused.
-Readers readers_of(const std::string& path);
-// Gives a private file the rights that the umask and every peer with a database allow.
-void give_peers_rights(const std::string& path, const std::map<Name, Condition>& peers);
+// For Condition::mode. The low nine bits are a mode, and with an access list only the owner's. Release 0.8 reads no others.
+// They say whom the folders around the file keep out, and which group it has. That goes by name, since hosts number groups differently.
+uint32_t describe_rights(const std::filesystem::path& database);  // throws Refused
+// Gives a private file, which is to become `database`, the rights that the umask and every peer with a database allow.
+void give_peers_rights(const std::string& path, const std::filesystem::path& database,
+                       const std::map<Name, Condition>& peers);
 
 }  // namespace wharf::cluster

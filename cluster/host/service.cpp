@@ -11,6 +11,7 @@
 #include "host/inquiry.h"
 #include "host/promotion_roll_call.h"
 #include "host/rights.h"
+#include "platform/trust.h"
 
 namespace wharf::cluster {
 namespace {
@@ -115,7 +116,9 @@ Service::Service(ServiceOptions options)
   put_up_with([&] { claim_name(); });
   put_up_with([&] { tend_rights(); });
   engine_.give_rights_by([this] {
-    return [peers = relay_.conditions()](const std::string& path) { give_peers_rights(path, peers); };
+    return [peers = relay_.conditions(), database = state_dir_.database()](const std::string& path) {
+      give_peers_rights(path, database, peers);
+    };
   });
   engine_.end_fallback_by([this] { fallback_.end(); });
   EtcdOptions& etcd = options_.relay.etcd;
@@ -231,10 +234,9 @@ void Service::join_a_rivals_quorum() {
 }
 
 void Service::tend_rights() {
-  const Readers readers = engine_.has_database() ? readers_of(state_dir_.database()) : Readers();
-  mode_ = readers.mode;
+  mode_ = engine_.has_database() ? describe_rights(state_dir_.database()) : 0;
   relay_.share(observer_.condition(mode_, probe_.failure()));
-  admin_socket_.open_to(readers);
+  if (engine_.has_database()) admin_socket_.open_to_readers_of(engine_.handle().files().main());
 }
 
 bool Service::unmark_if_removed() {
@@ -254,8 +256,7 @@ void Service::tend_marks(Time now) {
       record == nullptr || (!record->peers.empty() && !record->peers.contains(options_.relay.name));
   if (is_unlisted && unmark_if_removed()) return;
   const platform::File& main = engine_.handle().files().main();
-  const platform::FileStatus status = main.status();
-  const uint64_t rights = status.rights ^ main.hidden_rights_digest(status);
+  const uint64_t rights = platform::digest_of_rights(main);
   if (std::exchange(marked_rights_, rights) == rights && now < mark_at_ && !taken_name_) return;
   const bool is_first = std::exchange(mark_at_, now + mark_gap) == Time();
   const bool is_marked = engine_.mark_machine();

@@ -39,6 +39,12 @@ std::vector<std::string> numbers_of(const std::vector<Endpoint>& endpoints) {
   return numbers;
 }
 
+// The last '@' between `start` and the next URL's scheme, or `start` if there is none.
+size_t end_of_login(std::string_view text, size_t start) {
+  const size_t at = text.substr(0, text.find("://", start)).rfind('@');
+  return at != std::string_view::npos && at > start ? at : start;
+}
+
 }  // namespace
 
 // It must serve a URL that libcurl cannot parse too.
@@ -47,6 +53,25 @@ std::string without_password(const std::string& url) {
   if (end == std::string::npos) return url;
   const size_t scheme = url.find("://");
   return url.substr(0, scheme < end ? scheme + 3 : 0) + "***" + url.substr(end);
+}
+
+std::vector<std::string> split_urls(const std::string& list) {
+  std::vector<std::string> urls;
+  for (size_t start = 0, end = 0; start < list.size(); start = end + 1) {
+    const size_t scheme = list.find("://", start);
+    const size_t login = scheme < list.find(',', start) ? scheme + 3 : start;
+    end = std::min(list.find(',', end_of_login(list, login)), list.size());
+    if (end != start) urls.push_back(list.substr(start, end - start));
+  }
+  return urls;
+}
+
+void blot_out_passwords(std::span<char> text) {
+  const std::string_view view(text.data(), text.size());
+  for (size_t at = 0; (at = view.find("://", at)) != std::string_view::npos;) {
+    at += 3;
+    std::ranges::fill(text.subspan(at, end_of_login(view, at) - at), '*');
+  }
 }
 
 UrlHost::UrlHost(const std::string& url) {

@@ -4,6 +4,7 @@
 
 #include <chrono>
 #include <future>
+#include <span>
 
 #include "net/sockets.h"
 
@@ -11,6 +12,10 @@ namespace wharf::cluster {
 
 // For messages.
 std::string without_password(const std::string& url);
+// At its commas, but for those in a password.
+std::vector<std::string> split_urls(const std::string& list);
+// Writes stars over the user and password of each URL in the text, which keeps its length.
+void blot_out_passwords(std::span<char> text);
 
 class UrlHost {
  public:

@@ -41,21 +41,29 @@ class StatusFile {
  private:
   const platform::File& database_;
   std::optional<platform::File> file_;
+  uint64_t rights_ = 0;  // a digest of the database's, when the file last got them
 };
 
 // The paths must have been resolved.
 std::vector<Status> read_statuses(const platform::Path& database);
 
-// What the database's archives need of its kept log. Whatever would give that up asks here first.
-enum class Need { no_archive, later_commits, present_commits };
-Need need_for_log(const platform::Path& database, CommitNumber last, uint64_t digest);
+// As far as this user may. An archiver does so for its own.
+void renew_rights_of_statuses(const platform::File& database);
 
-// An archive that lacks that commit, if there is one. One that no archiver is at work on comes first.
+struct LogEnd {
+  CommitNumber last = 0;
+  uint64_t digest = 0;
+  bool is_members =
+      false;  // any other keeps its log only for an archive, so with no status it cannot tell what that needs
+};
 struct Lag {
-  std::string place;
+  std::string place;  // empty if the status is missing
   bool has_archiver = false;
 };
-std::optional<Lag> find_lag(const platform::Path& database, CommitNumber commit);
+// An archive for which the last close would keep the log. One that no archiver is at work on comes first.
+// With `enough_at_work`, one whose archiver is at work passes once it has that commit, since it will store the rest before it stops.
+std::optional<Lag> find_lag(const platform::Path& database, const LogEnd& end,
+                            std::optional<CommitNumber> enough_at_work = {});
 
 // Of one place, or of all. It returns how many there were. Errc::busy, with none removed, if an archiver holds one.
 size_t remove_statuses(const platform::Path& database, const std::optional<std::string>& place);

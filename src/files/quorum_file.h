@@ -20,6 +20,7 @@ platform::Path relay_directory_of(const platform::Path& main);
 
 // The one backup that may be restored to a member's name, since it gives a quorum a new id. It has this name in that directory.
 inline constexpr const char* fork_backup_name = "fork-backup";
+inline constexpr const char* fork_copy_name = "fork-copy";  // the folder of the files from which that is made
 
 // What says that a name belongs to a cluster. Creating, opening and restoring all go by this. `file` is the main file, if there is one.
 struct NameClaim {

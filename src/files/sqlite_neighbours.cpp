@@ -3,12 +3,12 @@
 #include <algorithm>
 #include <array>
 #include <bit>
-#include <deque>
 #include <vector>
 
 #include "base/fail.h"
 #include "base/hooks.h"
 #include "platform/output.h"
+#include "platform/trust.h"
 #include "shared/deadline.h"
 
 namespace wharf {
@@ -88,8 +88,8 @@ bool try_be_only_mover(const File& log) {
 }
 
 // In a sticky directory, anyone can leave a file that the database's users cannot move. SQLite uses its pages whoever
-// owns it.
-void set_aside(const File& log, Content content) {
+// owns it. But a stranger could as well leave it after our commits, so to refuse those would protect nothing.
+void set_aside(const File& log, Content content, const platform::Path& main) {
   try {
     for (int number = 1;; ++number) {
       if (platform::rename_to_free_name(log.path(), aside_path(log.path(), number))) return;
@@ -97,7 +97,9 @@ void set_aside(const File& log, Content content) {
   } catch (const Error& error) {
     if (!log.has_its_name()) return;  // another opener was first
     const bool has_pages = content == Content::pages && log.status().size >= size_min;
-    if (!has_pages && platform::may_be_a_strangers(log.path())) return;
+    if (has_pages ? platform::trust_in(log.path(), main) == platform::Trust::none
+                  : platform::may_be_a_strangers(log.path()))
+      return;
     fail(error.code(), log.path(),
          "SQLite left this file, and any SQLite program would write it over the database; move it away (",
          error.what(), ")");
@@ -115,7 +117,7 @@ bool try_set_aside(const platform::Path& path, const File& main) {
   if (!main.has_its_name()) return false;
   if (!log->has_its_name()) return true;
   reached("open.moves_sqlite_log");
-  set_aside(*log, content);
+  set_aside(*log, content, main.path());
   return true;
 }
 
@@ -140,21 +142,22 @@ void set_sqlite_logs_aside(const File& file, const platform::Path& name) {
   }
 }
 
-// The file itself cannot come back, since it may be SQLite's after all.
-bool try_make_up_for_set_aside(const platform::Path& path) {
-  if (!has_logs_name(path)) return false;
-  bool was_set_aside = false;
-  std::deque<File> models;
-  std::vector<const File*> sources;
+SetAside::SetAside(const platform::Path& path) {
+  if (!has_logs_name(path)) return;
   for (int number = 1; const auto size = platform::size_of(aside_path(path, number)); ++number) {
     if (*size != 0) continue;
-    was_set_aside = true;
+    is_any = true;
     std::optional<File> aside = File::open_found(aside_path(path, number), platform::Access::read);
     if (aside && !platform::may_be_a_strangers(aside->path()))
-      sources.push_back(&models.emplace_back(std::move(*aside)));
+      models.push_back(&files.emplace_back(std::move(*aside)));
   }
-  if (was_set_aside) File::create_for(path, path, sources);
-  return was_set_aside;
+}
+
+// The file itself cannot come back, since it may be SQLite's after all.
+bool try_make_up_for_set_aside(const platform::Path& path) {
+  const SetAside aside(path);
+  if (aside.is_any) File::create_for(path, path, aside.models);
+  return aside.is_any;
 }
 
 // It looks for such a file only once the name is missing, which is after the rename.

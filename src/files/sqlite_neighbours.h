@@ -2,6 +2,8 @@
 // but it does not look at the header before it applies an old log, or once it has locked an empty file.
 #pragma once
 
+#include <list>
+
 #include "platform/file.h"
 
 namespace wharf {
@@ -27,5 +29,14 @@ void set_sqlite_logs_aside(const platform::File& file, const platform::Path& nam
 bool try_make_up_for_set_aside(const platform::Path& path);
 // File::open with Access::create, after that.
 std::optional<platform::File> open_or_create_main(const platform::Path& path);
+
+// The empty files of that name that were set aside. Whatever gets the name next has no more rights than they.
+struct SetAside {
+  explicit SetAside(const platform::Path& path);
+
+  bool is_any = false;
+  std::list<platform::File> files;  // those that this user may read, and that are no stranger's
+  std::vector<const platform::File*> models;
+};
 
 }  // namespace wharf

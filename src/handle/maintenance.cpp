@@ -3,8 +3,10 @@
 #include <algorithm>
 
 #include "base/hooks.h"
+#include "files/archive_status.h"
 #include "files/overwriting.h"
 #include "log/flusher.h"
+#include "platform/trust.h"
 #include "read/hot_pages.h"
 #include "read/sector_checksums.h"
 
@@ -153,7 +155,13 @@ void Maintenance::follow_rights() {
     owns_log_ = files_.side().owns_log();
     files_.side().require_private();
   });
-  files_.errors().attempt("rights.copy", [&] { log_copy_.follow_rights(); });
+  files_.errors().attempt("rights.copy", [&] {
+    log_copy_.follow_rights();
+    if (node_settings(region_).keep_kib == 0) return;
+    const uint64_t rights = platform::digest_of_rights(files_.main());
+    if (std::exchange(rights_of_statuses_, rights) != rights)
+      archive::renew_rights_of_statuses(files_.main());
+  });
   files_.errors().attempt("door.tend", [&] { handover_.tend(); });
 }
 

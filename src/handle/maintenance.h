@@ -74,6 +74,7 @@ class Maintenance {
   uint64_t posted_at_ = 0;
   uint32_t wakings_seen_ = region_->handles.maintenance_wakings.load();
   platform::FileTime main_changed_at_ = 0;
+  uint64_t rights_of_statuses_ = 0;  // a digest of the main file's, when the archives' statuses last got them
   LogPosition head_seen_{};
   LogPosition durable_seen_{};
   LogPosition idle_below_{}, buffers_given_below_{};

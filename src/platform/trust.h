@@ -22,4 +22,15 @@ bool is_in_sticky_directory(const Path& path);
 // database. With Access::read, only the owner may write it.
 void give_trusted_rights(const File& file, const File& main, Access for_others);
 
+// Changes with the file's owner, group, mode or access list.
+inline uint64_t digest_of_rights(const File& file) {
+  const FileStatus status = file.status();
+  return status.rights ^ file.hidden_rights_digest(status);
+}
+
+// Lets the database's readers connect to that socket, and nobody else.
+void open_socket_to_readers(const Path& socket, const File& main);
+// Gives `file` a mode, less the umask. If it cannot have the group, its access list names that.
+void give_mode(const File& file, uint32_t mode, uint32_t group);
+
 }  // namespace wharf::platform

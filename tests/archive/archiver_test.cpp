@@ -169,6 +169,56 @@ TEST_F(Archivers, ACompactionAsksNoneForADatabaseThatKeepsNoLog) {
   EXPECT_FALSE(fs::exists(path_ + "-commits"));
 }
 
+TEST_F(Archivers, ACompactionSucceedsOnlyIfTheLastCloseCanRemoveTheLog) {
+  expect_command({"put", path_, "people", "Ada", "a secret"}, 0);
+  take_base();
+  expect_command({"del", path_, "people", "Ada"}, 0);
+  take_base();
+  expect_command({"compact", path_}, 4, "which is behind");  // by the compaction's own commits
+  take_base();
+  expect_command({"compact", path_}, 0);
+  EXPECT_FALSE(fs::exists(path_ + "-commits"));
+
+  expect_command({"put", path_, "people", "Ada", "another"}, 0);
+  take_base();
+  const std::string moved = directory_.file("moved.db");
+  for (const char* ending : {"", "-commits"}) fs::rename(path_ + ending, moved + ending);
+  expect_command({"compact", moved}, 4, "whose status is missing");
+  expect_command({"archive", "forget", moved}, 0);
+  expect_command({"compact", moved}, 0);
+  EXPECT_FALSE(fs::exists(moved + "-commits"));
+}
+
+TEST_F(Archivers, AStoppedOnesStatusFollowsAChmod) {
+  write();
+  take_base();
+  const auto has_mode = [&](fs::perms mode) {
+    return std::ranges::any_of(fs::directory_iterator(directory_.path()),
+                               [&](const fs::directory_entry& entry) {
+                                 return entry.path().filename().string().starts_with(".port.db-archive-") &&
+                                        entry.status().permissions() == mode;
+                               });
+  };
+  for (const fs::perms mode : {fs::perms(0660), fs::perms(0600)}) {
+    fs::permissions(path_, mode);
+    write();
+    await("the status to follow", [&] { return has_mode(mode); });
+  }
+}
+
+TEST_F(Archivers, ARestoreIsAsPrivateAsItsBaseThoughTheLogIsNot) {
+  write();
+  take_base();
+  write();
+  Relay(path_, place_).stop();
+  for (const std::string& file : files_in("")) fs::permissions(file, fs::perms(0644));
+  for (const std::string& file : files_in("base")) fs::permissions(file, fs::perms(0600));
+  const mode_t before = umask(022);
+  expect_command(restoring("latest"), 0);
+  umask(before);
+  EXPECT_EQ(fs::status(restored_).permissions(), fs::perms(0600));
+}
+
 TEST_F(Archivers, ACompactedDatabaseKeepsItsLogUntilEveryArchiveHasIt) {
   const std::string other_place = directory_.file("other");
   write();

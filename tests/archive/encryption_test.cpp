@@ -1,4 +1,5 @@
 // Archives and backups that are encrypted to a public key.
+#include <sys/stat.h>
 #include <zstd.h>
 
 #include <fstream>
@@ -61,6 +62,16 @@ class Encrypted : public Archive {
   std::string public_key_ = key_ + ".pub";
   std::string other_key_ = directory_.file("other");
 };
+
+TEST_F(Encrypted, WhatIsDecryptedIsPrivateWhateverTheObjectsModes) {
+  put_secret();
+  expect_command({"archive", "base", path_, place_, "--encrypt-to", key_ + ".pub"}, 0);
+  for (const std::string& file : files_in("")) fs::permissions(file, fs::perms(0644));
+  const mode_t before = umask(022);
+  expect_command(restoring("latest"), 0);
+  umask(before);
+  EXPECT_EQ(fs::status(restored_).permissions(), fs::perms(0600));
+}
 
 TEST_F(Encrypted, AnArchiveIsKeptPrunedAndVerifiedWithThePublicKeyAlone) {
   const std::string in_base = put_secret();

@@ -14,6 +14,7 @@
 #include <fstream>
 
 #include "base/fail.h"
+#include "files/archive_status.h"
 #include "handle/handle.h"
 #include "operations/fixture.h"
 #include "platform/call_filter.h"
@@ -403,12 +404,56 @@ TEST_F(Privacy, NoCommitIsConfirmedInTheLogOfOneWhoHasBecomeAGuest) {
 }
 
 TEST_F(Privacy, AStrangersLogOfSqlitesStopsNoOpen) {
-  as(stranger, [&] { write_file(path_ + "-wal", "\x37\x7f\x06\x82"); });
-  ASSERT_EQ(chmod((path_ + "-wal").c_str(), 0644), 0);
-  as(alice, [&] { store_secret(open(path_)); });
+  allow(0660);
+  for (const size_t page_bytes : {0, 4096}) {
+    as(stranger, [&] { write_file(path_ + "-wal", "\x37\x7f\x06\x82" + std::string(page_bytes, 'p')); });
+    ASSERT_EQ(chmod((path_ + "-wal").c_str(), 0644), 0);
+    as(alice, [&] { store_secret(open(path_)); });
+  }
+}
+
+TEST_F(Privacy, AStrangersFileIsNoArchivesStatusAndTakesNoneOfItsNames) {
+  const auto write_status = [&](CommitNumber last) {
+    const platform::File main = platform::File::open(path_, platform::Access::write).value();
+    archive::Status status{.place = "there"};
+    status.figures.last.number = last;
+    archive::StatusFile(main).write(status);
+    const std::vector<archive::Status> found = archive::read_statuses(main.path());
+    ASSERT_EQ(found.size(), 1U);
+    EXPECT_EQ(found[0].figures.last.number, last);
+  };
+  as(alice, [&] { write_status(1); });
+  fs::path taken;
+  for (const fs::directory_entry& entry : fs::directory_iterator(dir_.path())) {
+    if (entry.path().filename().string().starts_with(".db-archive-")) taken = entry.path();
+  }
+  ASSERT_EQ(chown(taken.c_str(), stranger, stranger) + chmod(taken.c_str(), 0666), 0);
+  as(stranger, [&] { umask(077), write_file(file(".db-archive-00000000"), ""); });
+  const std::string before = read_file(taken);
+  as(alice, [&] { write_status(2); });
+  EXPECT_EQ(read_file(taken), before);
+  fs::remove(taken);
+  as(alice, [&] { write_status(3); });
+}
+
+TEST_F(Privacy, AnArchivesStatusFollowsAChmod) {
+  const platform::File main = platform::File::open(path_, platform::Access::write).value();
+  const auto expect_bob_to_read = [&](bool can) {
+    as(bob, [&] { EXPECT_NE(archive::read_statuses(path_).at(0).is_unreadable, can); });
+  };
+  archive::StatusFile status(main);
+  status.write({.place = "there"});
+  expect_bob_to_read(false);
+  allow(0660);
+  status.write({.place = "there"});
+  expect_bob_to_read(true);
+  allow(0600);
+  status.write({.place = "there"});
+  expect_bob_to_read(false);
 }
 
 TEST_F(Privacy, AnotherUsersLogOfSqlitesThatCanHoldAPageStopsTheOpen) {
+  allow(0666);
   as(bob, [&] { write_file(path_ + "-wal", "\x37\x7f\x06\x82" + std::string(4096, 'p')); });
   ASSERT_EQ(chmod((path_ + "-wal").c_str(), 0644), 0);
   as(alice, [&] { EXPECT_THAT([&] { open(path_); }, FailsWith(Errc::io, "SQLite left this file")); });

@@ -106,12 +106,22 @@ class Compaction {
   // The last close keeps the log for an archive that is behind. A status can outlast its database, as after a restore over that.
   void await_archives(CommitNumber commit) {
     if (node_settings(region()).keep_kib == 0) return;
+    const platform::File& main = handle_.files().main();
+    archive::renew_rights_of_statuses(main);  // since any writer may be the last to close
     std::optional<archive::Lag> lag;
     comes_true("an archive", [&] {
-      lag = archive::find_lag(handle_.files().main().path(), commit);
+      const archive::LogEnd end{region()->log.indexed.point().commit, region()->node.digest.load().value,
+                                node_settings(region()).is_member()};
+      lag = archive::find_lag(main.path(), end, commit);
       return !lag || !lag->has_archiver;
     });
     if (!lag) return;
+    if (lag->place.empty()) {
+      fail(Errc::busy, handle_.path(),
+           "was compacted, but its log keeps erased rows for an archive whose status is missing, as after a "
+           "move or ",
+           "a copy; start its archiver, or run `wharf archive forget`, and compact again");
+    }
     fail(Errc::busy, handle_.path(), "was compacted, but its log keeps erased rows for the archive at ",
          lag->place,
          ", which is behind; let an archiver catch up, or forget that archive, and compact again");
@@ -459,7 +469,7 @@ void refuse_leftovers(Database& database, const platform::File& main) {
   std::string files;
   for (const auto& [path, kind] : found) {
     files +=
-        concat("; ", path.filename().string(),
+        concat("; ", path.lexically_proximate(main.path().with_name("").text()).string(),
                kind == Leftover::Kind::unfinished_copy
                    ? " is an unfinished copy, so delete it unless it is being written"
                    : " was left by another database or session, so delete it unless its main file needs it");

@@ -42,11 +42,15 @@ struct Rights {
   bool is_list_known;  // if not, `list` shows only the mode
 };
 
-// One that was opened with O_PATH shows it only through /proc.
+// A file that was opened with O_PATH shows and takes its rights only this way.
+std::string link_to(int file) {
+  return concat("/proc/self/fd/", file);
+}
+
 ssize_t read_list(int file, std::span<char> into) {
   const ssize_t size = fgetxattr(file, list_attribute, into.data(), into.size());
   if (size >= 0 || errno != EBADF) return size;
-  return getxattr(concat("/proc/self/fd/", file).c_str(), list_attribute, into.data(), into.size());
+  return getxattr(link_to(file).c_str(), list_attribute, into.data(), into.size());
 }
 
 // Empty if the file has no list, and nullopt if that cannot be told.
@@ -104,7 +108,9 @@ bool write_list(int file, AccessList list) {
     const posix_acl_xattr_entry entry{who.first, rights, who.second};
     bytes.insert(bytes.end(), bytes_of(entry).begin(), bytes_of(entry).end());
   }
-  return fsetxattr(file, list_attribute, bytes.data(), bytes.size(), 0) == 0;
+  return fsetxattr(file, list_attribute, bytes.data(), bytes.size(), 0) == 0 ||
+         (errno == EBADF &&
+          setxattr(link_to(file).c_str(), list_attribute, bytes.data(), bytes.size(), 0) == 0);
 }
 
 // What everyone but the owner may do, whichever entry applies to them.
@@ -160,7 +166,7 @@ bool owner_is_mapped(int file, uint32_t owner) {
 
 // By the real user and group. It sets errno.
 bool may_write(int file) {
-  return access(concat("/proc/self/fd/", file).c_str(), W_OK) == 0;
+  return access(link_to(file).c_str(), W_OK) == 0;
 }
 
 // The kernel lets root write a file that no entry opens to root only if the file's group is mapped too.
@@ -264,7 +270,8 @@ void set_list(int file, const Rights& own, AccessList list) {
   }
   const uint16_t groups =
       own.list.size() > 3 ? 0 : list[the_group];  // an inherited list takes it for its mask
-  fchmod(file, (own.mode & S_ISVTX) | read_write << 6 | groups << 3 | list[others]);
+  const mode_t mode = (own.mode & S_ISVTX) | read_write << 6 | groups << 3 | list[others];
+  if (fchmod(file, mode) != 0 && errno == EBADF) chmod(link_to(file).c_str(), mode);
 }
 
 // The umask call cannot read it without changing it for other threads. If it is unknown, it denies everything.
@@ -328,7 +335,10 @@ void take_rights(const Rights& wanted, int file, uint32_t umask, Chown under_a_f
     const bool is_filtered = has_call_filter();
     if (is_filtered && !is_worth_it) return false;
     const bool in_child = is_filtered && under_a_filter == Chown::if_permitted;
-    if (in_child ? !try_chown_in_child(file, uid, gid) : fchown(file, uid, gid) != 0) return false;
+    const bool has_changed = in_child             ? try_chown_in_child(file, uid, gid)
+                             : S_ISSOCK(own.mode) ? fchownat(file, "", uid, gid, AT_EMPTY_PATH) == 0
+                                                  : fchown(file, uid, gid) == 0;
+    if (!has_changed) return false;
     own = rights_of(file);
     return true;
   };
@@ -417,6 +427,22 @@ void copy_rights_with_proof(int main, int folder, std::span<const int> directori
   regrouped.gid = find_proof();
   if (regrouped.gid != wanted.gid) regrouped.list = list_for(wanted, regrouped);
   take_rights(regrouped, file, for_others == Access::read ? S_IWGRP | S_IWOTH : 0, Chown::if_permitted);
+}
+
+void copy_rights_to_socket(int model, int node) {
+  const Rights own = rights_of(node);
+  if (!S_ISSOCK(own.mode)) return;
+  Rights wanted = certain_rights_of(model);
+  for (auto& [who, rights] : wanted.list)
+    rights = (rights & ACL_READ) != 0 || who == the_owner ? read_write : 0;
+  take_rights(wanted, node, 0, Chown::if_root_must);
+}
+
+void take_mode(int file, uint32_t mode, uint32_t group) {
+  Rights wanted = rights_of(file);
+  wanted.gid = group;
+  wanted.list = {{the_owner, read_write}, {the_group, mode >> 3 & read_write}, {others, mode & read_write}};
+  take_rights(wanted, file, current_umask(), Chown::if_root_must);
 }
 
 void copy_rights(int model, int file) {

@@ -25,6 +25,11 @@ void copy_rights_to_output(std::span<const int> sources, std::span<const int> di
 void copy_rights_with_proof(int main, int folder, std::span<const int> directories, int file,
                             Access for_others);
 
+// Lets the model's readers write a socket, which is what a connection takes. `node` was opened with O_PATH.
+void copy_rights_to_socket(int model, int node);
+// The same as copy_rights, from a model that has that mode less the umask, that group and the file's owner.
+void take_mode(int file, uint32_t mode, uint32_t group);
+
 // What a file shows of who made it. Either may be unknown.
 struct Maker {
   std::optional<uint32_t> user{};

@@ -70,4 +70,15 @@ void give_trusted_rights(const File& file, const File& main, Access for_others) 
                          file.checked_descriptor(), for_others);
 }
 
+void open_socket_to_readers(const Path& socket, const File& main) {
+  Description node;
+  if (!node.open([&] { return At(socket).open(O_PATH | O_NOFOLLOW | O_CLOEXEC); }))
+    fail_with(errno, socket, "set its rights");
+  copy_rights_to_socket(main.checked_descriptor(), node.descriptor());
+}
+
+void give_mode(const File& file, uint32_t mode, uint32_t group) {
+  take_mode(file.checked_descriptor(), mode, group);
+}
+
 }  // namespace wharf::platform

@@ -18,6 +18,8 @@ class Archivist {
   void archive(Database& database);
   // If so, a last close may leave the log.
   bool may_have_log_kept() const { return requests_revoked_ != requests_begun_; }
+  // It does so before it writes a status, if it writes any.
+  bool has_asked_for_log() const { return requests_begun_ != 0; }
   // Until then no archive can be behind.
   bool has_written_status() const { return has_written_status_; }
   // A copy of the files brings its own setting back.

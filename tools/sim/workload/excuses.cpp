@@ -129,6 +129,8 @@ std::optional<bool> judge_kept_rows(const World& world, const Error& error) {
   const std::string_view text = error.what();
   if (text.find("keeps erased rows for the archive") != std::string_view::npos)
     return world.archivist.has_written_status();
+  if (text.find("an archive whose status is missing") != std::string_view::npos)
+    return world.archivist.has_asked_for_log();
   if (text.find("was left by another database or session") == std::string_view::npos) return std::nullopt;
   return world.files.has_had_name_with(concat(log_ending, "-"));
 }
