@@ -4,6 +4,7 @@
 #include <set>
 
 #include "api/for_bindings.h"
+#include "records/encoding.h"
 #include "records/rows.h"
 
 namespace wharf::records {
@@ -29,6 +30,21 @@ bool try_finish_weeding(Transaction& transaction, const Layout& layout, size_t i
   return true;
 }
 
+// The records that a build has yet to enter. Its progress is the key of the last that it has entered, followed by that of the last that it
+// must. Later ones have been entered by their writers. Earlier releases keep only the next key, and take the whole for that.
+Range left_to_enter(const Layout& layout, Bytes progress) {
+  Bytes last = progress;
+  for (size_t columns = progress.empty() ? 0 : layout.key.size(); columns > 0; --columns) take_value(last);
+  if (last.empty()) return {std::string(progress)};
+  return {std::string(progress.substr(0, progress.size() - last.size())) + '\0', std::string(last) + '\0'};
+}
+
+std::string last_to_enter(Transaction& transaction, const Layout& layout, const Range& left) {
+  if (left.end) return left.end->substr(0, left.end->size() - 1);
+  Cursor cursor = transaction.scan(layout.rows, left);
+  return cursor.last() ? std::string(cursor.key()) : std::string();
+}
+
 // A salvaged index is not emptied, since release 0.7.0 goes on using it.
 void build_some(Transaction& transaction, const Layout& layout, size_t index) {
   const Table table = layout.index_tables[index];
@@ -39,12 +55,15 @@ void build_some(Transaction& transaction, const Layout& layout, size_t index) {
     if (!try_finish_weeding(transaction, layout, index, next->erase(0, past_every_record.size()))) return;
     next.reset();
   }
-  Cursor cursor = transaction.scan(layout.rows, {next.value_or("")});
+  const Range left = left_to_enter(layout, next.value_or(""));
+  Cursor cursor = transaction.scan(layout.rows, left);
+  std::string entered;
   size_t records = 0, bytes = 0;
   for (const auto [key, row] : cursor) {
     if (++records > batch_records_max || bytes > batch_bytes_max)
-      return transaction.put(table, progress_key, key);
+      return transaction.put(table, progress_key, entered + last_to_enter(transaction, layout, left));
     bytes += row.size();
+    entered = key;
     const Stored record{std::string(key), decode_record(layout, key, row)};
     is_expired(layout, record.values) ? replace_record(transaction, layout, &record, nullptr)
                                       : enter_record(transaction, layout, index, record);

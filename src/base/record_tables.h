@@ -10,7 +10,7 @@ namespace wharf::records {
 // It has each definition under its records' name, and starts the names of all their tables.
 inline constexpr std::string_view catalogue_name = "records/";
 
-// An index that is being built keeps the key of the next record to enter in its own table, under this key, which no
+// An index that is being built keeps how far it has got in its own table, under this key, which no
 // entry has. Whoever defines the index next goes on from there. An empty value, which a salvage may leave, starts it afresh.
 inline constexpr std::string_view progress_key;
 

@@ -117,6 +117,45 @@ TEST_F(RecordTables, LongWorkCanBeInterruptedAndTakenUpAgain) {
   EXPECT_THAT([&] { insert(indexed, twin); }, FailsWith(Errc::constraint, "place"));
 }
 
+class HalfBuiltIndex : public RecordTables {
+ protected:
+  // Each definition takes one step at most.
+  HalfBuiltIndex() {
+    std::atomic<bool> stops = false;
+    Database stopped = Database::open(dir.file(), {.interrupted = [&] { return stops.load(); }});
+    stops = true;
+    while (!stored().contains("records/t/index-1 ")) {
+      EXPECT_THROW(Records::define(stopped, "t", "index(n)"), Error);
+      db.checkpoint();
+    }
+  }
+  size_t entries() {
+    return std::ranges::count_if(stored(),
+                                 [](const auto& row) { return row.first.starts_with("records/t/index-1 "); });
+  }
+
+  const Records records = numbered(1000);
+};
+
+TEST_F(HalfBuiltIndex, ItsBuildDoesNotChaseRecordsThatTheirWritersHaveEntered) {
+  db.update([&](Transaction& transaction) {
+    for (int64_t id = 1000; id < 11'000; ++id) records.insert(transaction, {{"id", id}, {"n", id}});
+  });
+  const uint64_t before = db.snapshot().point().number;
+  define("index(n)");
+  EXPECT_LT(db.snapshot().point().number - before, 10);
+  EXPECT_EQ(entries(), 11'000);
+}
+
+TEST_F(HalfBuiltIndex, ItsBuildGoesOnFromTheProgressOfAnEarlierRelease) {
+  db.update([&](Transaction& transaction) {
+    transaction.put(transaction.find_table("records/t/index-1").value(), "",
+                    "\x1A\x01\x00"s);  // id 256 is next
+  });
+  define("index(n)");
+  EXPECT_EQ(entries(), 1000);
+}
+
 TEST_F(RecordTables, RandomWorkAgreesWithAMap) {
   const Records records =
       define("id integer primary key, tag integer unique, kind integer, size integer, index(kind, size)");
