@@ -73,6 +73,7 @@ class LogKeeper {
   const Region& region_;
   platform::Mutex mutex_;
   std::unique_ptr<Tools> tools_;
+  platform::Atomic<uint32_t> has_next_in_line_{};  // a thread that sleeps on mutex_ in lock_unless
   platform::Atomic<uint32_t> growing_{};
   platform::Atomic<uint32_t> saw_sweep_due_{};
   platform::Atomic<uint32_t> wants_reuse_{};

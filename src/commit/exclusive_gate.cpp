@@ -25,23 +25,19 @@ constexpr Nanos heir_patience = 500 * microsecond;
 constexpr int heir_doublings_shift = 16;  // of GateState::heir
 constexpr uint64_t heir_doublings_max = 8;
 constexpr uint64_t tentative_bit = 1U << 31;  // of GateState::holder
-constexpr uint32_t sleepers_bit = 1;          // of GateState::signal
 
-static_assert(limits::slots_max < INT16_MAX);
+static_assert(slots_in_all < INT16_MAX);
 
 uint32_t slot_of(uint64_t name) {
-  return (static_cast<uint16_t>(name) - 1U) % limits::slots_max;
+  return (static_cast<uint16_t>(name) - 1U) % slots_in_all;
 }
 
 uint32_t liveness_futex_slot_of(uint64_t name) {
-  return static_cast<uint16_t>(name >> 16) % limits::slots_max;
+  return static_cast<uint16_t>(name >> 16) % slots_in_all;
 }
 
 void wake_sleepers(const Region& region) {
-  const uint32_t signal = region->gate.signal.load();
-  if ((signal & sleepers_bit) != 0 && region->gate.signal.compare_exchange(signal, signal + 1)) {
-    platform::futex_wake(region->gate.signal);
-  }
+  Bell(region->gate.signal).ring();
 }
 
 }  // namespace
@@ -49,7 +45,7 @@ void wake_sleepers(const Region& region) {
 uint32_t HandleLivenessFutex::hold() {
   const std::lock_guard lock(mutex_);
   if (!liveness_futex_) {
-    slot_.emplace(region_);
+    slot_.emplace(region_, SlotUse::helping);
     (*slot_)->liveness_futex.store(0);  // an earlier owner's may be cut
     (*slot_)->liveness_futex_namespace.store(platform::process_namespace() ^ region_.incarnation());
     liveness_futex_.emplace((*slot_)->liveness_futex);
@@ -102,7 +98,10 @@ void ExclusiveGate::wait_in_line(GatePlace& place, const Deadline& deadline, boo
     const uint64_t holder = region_->gate.holder.load();
     if (holder == 0 && deadline.passed()) return;
     if (held_up >= tentative_hold_max) return reached("exclusive.leaves_line");
-    if (holder != 0 && !try_evict(holder, deadline.passed())) check(deadline, holder);
+    const Probe probe = deadline.passed()      ? Probe::at_once
+                        : place.is_probe_due() ? Probe::if_held_long
+                                               : Probe::no;
+    if (holder != 0 && !try_evict(holder, probe)) check(deadline, holder);
     if (place.is_near_front() && std::exchange(may_spin, false) && spinner.is_allowed()) {
       spinner.until(is_at_front, line_spin_max);
     } else {
@@ -131,9 +130,11 @@ void ExclusiveGate::release() noexcept {
 }
 
 // The liveness futex is quick. The file lock is sure: it needs no thread, and outlasts the reuse of the slot.
-bool ExclusiveGate::is_dead(uint64_t holder) const {
+bool ExclusiveGate::is_dead(uint64_t holder, bool asks_kernel) const {
   const Slot& slot = region_->slots[liveness_futex_slot_of(holder)];
   if ((slot.liveness_futex.load() & platform::LivenessFutex::cut) != 0) return true;
+  if (!asks_kernel) return false;
+  reached("exclusive.probes_holder");
   if (!region_.alive(region_.incarnation() >> 32 << 32 | holder >> 32)) return true;
   const uint32_t its_namespace = slot.liveness_futex_namespace.load() ^ holder >> 32;
   return its_namespace != 0 && its_namespace == platform::process_namespace() &&
@@ -156,27 +157,25 @@ void ExclusiveGate::wait_until_open(const Deadline& deadline) {
     if (now - waiting_since_ > heir_after) become_heir();
     return 0;  // a new holder is no progress for us
   };
-  wait_behind(look, gate_spin_max, [&] { sleep_while_held(holder, deadline); });
+  Waiter waiter(region_->gate.signal, region_->gate.wakings);
+  wait_behind(look, gate_spin_max, [&] { sleep_while_held(holder, waiter, deadline); });
 }
 
-void ExclusiveGate::sleep_while_held(uint64_t holder, const Deadline& deadline) {
-  const uint32_t before = region_->gate.signal.load();
-  const uint32_t signal = before | sleepers_bit;
-  if (!region_->gate.signal.compare_exchange(before, signal)) return;
-  if (region_->gate.holder.load() != holder) return;
+void ExclusiveGate::sleep_while_held(uint64_t holder, Waiter& waiter, const Deadline& deadline) {
   const Nanos least = outwaits_tentative_until_ != 0 ? probe_after : 0;
-  platform::futex_wait(region_->gate.signal, signal, std::max(deadline.nap(probe_interval), least));
-  if (!try_evict(holder, true)) check(deadline, holder);
+  waiter.sleep(probe_interval, Deadline(std::max(deadline.left(), least)));
+  const bool probes = deadline.left() == 0 || waiter.is_probe_due();
+  if (!try_evict(holder, probes ? Probe::at_once : Probe::no)) check(deadline, holder);
 }
 
 // Opens the gate if its holder is dead, or is tentative and has had its time.
-bool ExclusiveGate::try_evict(uint64_t holder, bool probes_at_once) {
+bool ExclusiveGate::try_evict(uint64_t holder, Probe probe) {
   if (region_->gate.holder.load() != holder) return false;
   const Nanos held_for =
       holder_sighting_.unchanged_for(holder + region_->gate.takings.load(), platform::now());
   if ((holder & tentative_bit) != 0 && (held_for >= tentative_hold_max || sometimes("exclusive.hasty"))) {
     reached("exclusive.tentative_evicted");
-  } else if ((held_for >= probe_after || probes_at_once) && is_dead(holder)) {
+  } else if ((held_for >= probe_after || probe == Probe::at_once) && is_dead(holder, probe != Probe::no)) {
     reached("exclusive.holder_dead");
   } else {
     return false;

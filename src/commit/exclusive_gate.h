@@ -61,12 +61,13 @@ class ExclusiveGate {
 
  private:
   void wait_in_line(GatePlace& place, const Deadline& deadline, bool may_pass);
-  void sleep_while_held(uint64_t holder, const Deadline& deadline);
-  bool try_evict(uint64_t holder, bool probes_at_once);
+  void sleep_while_held(uint64_t holder, Waiter& waiter, const Deadline& deadline);
+  enum class Probe { no, if_held_long, at_once };
+  bool try_evict(uint64_t holder, Probe probe);
   void check(const Deadline& deadline, uint64_t holder);
   void become_heir();
   void make_way_for_heir(const Deadline& deadline);
-  bool is_dead(uint64_t holder) const;
+  bool is_dead(uint64_t holder, bool asks_kernel) const;
   [[noreturn]] void fail_taken_for_dead() const;
 
   const Region& region_;

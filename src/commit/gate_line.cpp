@@ -17,7 +17,10 @@ constexpr Nanos far_nap = 50 * millisecond;  // matters only if all who are near
 }  // namespace
 
 GatePlace::GatePlace(const Region& region)
-    : region_(region), line_(region->gate.line), ticket_(line_.tickets.fetch_add(1)) {
+    : region_(region),
+      line_(region->gate.line),
+      ticket_(line_.tickets.fetch_add(1)),
+      waiter_(seat_of(ticket_).bell, line_.wakings) {
   reached("exclusive.has_place");
 }
 
@@ -30,12 +33,7 @@ void GatePlace::move_front_to(uint64_t ticket) const {
   while (seat_of(ticket).gone.load() == static_cast<uint32_t>(ticket + 1)) ++ticket;
   if (!line_.front.raise(ticket)) return;
   reached("exclusive.line_moved");
-  for (uint64_t next = ticket; next - ticket <= awake_behind_front; ++next) {
-    Atomic<uint32_t>& asleep = seat_of(next).asleep;
-    if (asleep.load() == 0) continue;
-    asleep.store(0);
-    platform::futex_wake(asleep);
-  }
+  for (uint64_t next = ticket; next - ticket <= awake_behind_front; ++next) Bell(seat_of(next).bell).ring();
 }
 
 void GatePlace::rest(Nanos longest) {
@@ -52,11 +50,8 @@ void GatePlace::rest(Nanos longest) {
   }
   const bool watches = is_open || ticket_ - front <= awake_behind_front;
   const Nanos nap = watches ? std::clamp(stood, standstill_max, near_nap_max) : far_nap;
-  Atomic<uint32_t>& asleep = seat_of(ticket_).asleep;
-  asleep.store(1);
-  if (line_.front.load() != front) return;
   reached("exclusive.sleeps_in_line");
-  platform::futex_wait(asleep, 1, std::min(nap, longest));
+  waiter_.sleep(nap, Deadline(watches ? std::min(nap, longest) : longest));
 }
 
 }  // namespace wharf

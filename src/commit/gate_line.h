@@ -7,6 +7,7 @@
 
 #include "shared/region.h"
 #include "shared/sighting.h"
+#include "shared/waiter.h"
 
 namespace wharf {
 
@@ -22,6 +23,7 @@ class GatePlace {
   bool is_near_front() const { return ticket_ <= line_.front.load() + awake_behind_front; }
   // Sleeps until the line may have moved, or moves it. The caller then looks again.
   void rest(platform::Nanos longest);
+  bool is_probe_due() { return is_near_front() || waiter_.is_probe_due(); }
 
  private:
   static constexpr uint64_t awake_behind_front = 2;
@@ -32,6 +34,7 @@ class GatePlace {
   const Region& region_;
   LineState& line_;
   uint64_t ticket_;
+  Waiter waiter_;
   Sighting standstill_;
   uint64_t moved_to_ = 0;  // by this waiter, last time
   uint64_t stride_ = 1;    // doubles while nobody answers, so that a crowd of the dead costs little

@@ -47,7 +47,8 @@ void Throttle::before_commit(const Deadline& deadline, diag::Stopwatch& stopwatc
 // It keeps its place through a wait for something that more committers would only hold up.
 void Throttle::after_try(Retry retry) noexcept {
   if (retry == Retry::none) return admission_.note_ordered();
-  if (retry != Retry::displaced && retry != Retry::needs_zeros && retry != Retry::log_full)
+  if (retry != Retry::displaced && retry != Retry::needs_zeros && retry != Retry::log_full &&
+      retry != Retry::exclusive)
     admission_.leave();
 }
 

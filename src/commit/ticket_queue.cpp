@@ -12,7 +12,7 @@ using platform::Nanos;
 // With a queue that stands still. Each time that it runs out, as behind a stalled disk, a few more come in.
 constexpr Nanos ticket_patience = 30 * platform::millisecond;
 constexpr int woken_at_a_standstill = 16;
-// And more, while anyone waits for zeros or a checkpoint. Those in front are then probably doing so too.
+// And more, while anyone waits for zeros, a checkpoint or an exclusive transaction. Those in front are then probably doing so too.
 constexpr Nanos ticket_patience_with_waiters = 700 * platform::millisecond;
 constexpr Nanos nap_per_place = 400 * platform::microsecond;
 
@@ -57,7 +57,8 @@ void TicketQueue::await(const Deadline& deadline) {
 bool TicketQueue::is_first_to_see_standstill() const {
   const auto now = static_cast<uint64_t>(platform::file_time_now());
   const uint64_t counted = state_.counted.load();
-  const uint32_t wakings = region_->for_zeros.wakings.load() + region_->for_checkpoints.wakings.load();
+  const uint32_t wakings = region_->for_zeros.wakings.load() + region_->for_checkpoints.wakings.load() +
+                           region_->gate.wakings.load();
   const platform::Pair seen = state_.sighted.load();
   if (seen.key != counted + 1) {
     state_.other_wakings.store(wakings);

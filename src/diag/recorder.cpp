@@ -103,7 +103,7 @@ uint32_t Recorder::head_of_line(uint32_t slot) const {
   for (int length = 0; length < line_length_max; ++length) {
     const uint64_t next = state_->slots[slot].activity.waits_for.get();
     if (next == 0) break;
-    slot = (next - 1) % limits::slots_max;
+    slot = (next - 1) % slots_in_all;
   }
   return slot;
 }
@@ -155,7 +155,7 @@ void Recorder::note_durable_on_node(uint64_t position) const noexcept {
 }
 
 std::string Recorder::describe_owner(uint32_t slot) const {
-  const std::optional<Identity> owner = state_->slots[slot % limits::slots_max].identity.load();
+  const std::optional<Identity> owner = state_->slots[slot % slots_in_all].identity.load();
   return owner ? describe(*owner) : "an unknown process";
 }
 

@@ -224,7 +224,7 @@ std::optional<OpenTransaction> Report::transaction_in(uint32_t slot, uint64_t in
   if (phase == Phase::flush && around.flusher) waits_for = *around.flusher + 1;
   if (phase == Phase::log_room && around.checkpointer) waits_for = *around.checkpointer + 1;
   if (waits_for == 0 || waits_for == slot + 1) return found;
-  if (const auto holder = state_.slots[(waits_for - 1) % limits::slots_max].identity.load())
+  if (const auto holder = state_.slots[(waits_for - 1) % slots_in_all].identity.load())
     found.waits_for = info_of(*holder);
   return found;
 }

@@ -4,6 +4,7 @@
 // one sealed value. Readers trust no word, since any attached program can scribble here.
 #pragma once
 
+#include "base/slots.h"
 #include "diag/identity.h"
 #include "diag/tally.h"
 #include "diag/waits.h"
@@ -81,7 +82,7 @@ struct State {
   SlowTally slow_bodies;
   SlowTally large_transactions;
   std::array<ErrorEntry, 96> errors;  // filled from the front. The engine has fewer names than that
-  std::array<SlotNotes, limits::slots_max> slots;
+  std::array<SlotNotes, slots_in_all> slots;
 };
 
 }  // namespace wharf::diag

@@ -44,25 +44,27 @@ Handle::~Handle() {
 void Handle::ReturnLane::operator()(Lane* lane) const noexcept {
   lane->unpin();
   lane->committer().end_exclusive();
-  handle->idle_lanes_.put(std::unique_ptr<Lane>(lane), lane->slot(), lane->has_large_buffer());
+  std::unique_ptr<Lane> idle(lane);
+  if (lane->slot() < limits::slots_max)
+    handle->idle_lanes_.put(std::move(idle), lane->slot(), lane->has_large_buffer());
 }
 
-Handle::LanePtr Handle::lane() {
+Handle::LanePtr Handle::lane(SlotUse use) {
   std::unique_ptr<Lane> idle = idle_lanes_.take();
   if (idle) idle->committer().begin_work();
-  return {(idle ? std::move(idle) : new_lane()).release(), ReturnLane{this}};
+  return {(idle ? std::move(idle) : new_lane(use)).release(), ReturnLane{this}};
 }
 
 std::unique_ptr<Lane> Handle::cold_lane() {
-  std::unique_ptr<Lane> lane = new_lane();
+  std::unique_ptr<Lane> lane = new_lane(SlotUse::counted);
   lane->ignore_hot_pages();
   return lane;
 }
 
-std::unique_ptr<Lane> Handle::new_lane() {
+std::unique_ptr<Lane> Handle::new_lane(SlotUse use) {
   const Handover* handover = session_.is_frozen() ? nullptr : &session_.handover();
   return std::make_unique<Lane>(log(), files(), session_.marks(), handover, keeper_, liveness_futex_,
-                                options(), is_for_relay_);
+                                options(), is_for_relay_, use);
 }
 
 void Handle::check_files_after_flush() {
@@ -113,12 +115,12 @@ Finding Handle::ask_history(const std::function<Finding(const History&)>& ask) {
   return again_if_expired([&] {
     LanePtr reader, ordered_reader;
     const auto pages = [&]() -> PageReader& {
-      if (!reader) (reader = lane())->pin(Start::durable);
+      if (!reader) (reader = brief_lane())->pin(Start::durable);
       return *reader;
     };
     const auto ordered_pages = [&]() -> PageReader* {
       if (ordered_reader) return &*ordered_reader;
-      LanePtr pinned = lane();
+      LanePtr pinned = brief_lane();
       if (caught([&] { pinned->pin(Start::ordered); }, Errc::not_primary))
         return nullptr;  // it is being rewritten
       return &*(ordered_reader = std::move(pinned));

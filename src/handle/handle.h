@@ -53,7 +53,9 @@ class Handle {
     if (!session_.is_frozen()) maintenance_.before_transaction();
   }
 
-  LanePtr lane();
+  LanePtr lane(SlotUse use = SlotUse::counted);
+  // For a part of one call. The limit on snapshots does not refuse it.
+  LanePtr brief_lane() { return lane(SlotUse::helping); }
   std::unique_ptr<Lane> cold_lane();  // with an empty cache, so that it reads what the files hold
 
   const std::string& path() const { return files().path(); }  // resolved
@@ -111,7 +113,7 @@ class Handle {
 
  private:
   const Region& region() const { return session_.region(); }
-  std::unique_ptr<Lane> new_lane();
+  std::unique_ptr<Lane> new_lane(SlotUse use);
 
   CloseFailure* close_failure_ = nullptr;
   const bool is_for_relay_;

@@ -18,7 +18,7 @@ constexpr platform::Nanos long_loss = 3 * platform::millisecond;
 }  // namespace
 
 Lane::Lane(const Log& log, const FileSet& files, Marks* marks, const Handover* handover, LogKeeper& keeper,
-           HandleLivenessFutex& liveness_futex, const Options& options, bool is_for_relay)
+           HandleLivenessFutex& liveness_futex, const Options& options, bool is_for_relay, SlotUse use)
     : PageReader(log.region().page_bytes() - sizeof(PageHeader), files.path()),
       region_(log.region()),
       options_(options),
@@ -26,7 +26,7 @@ Lane::Lane(const Log& log, const FileSet& files, Marks* marks, const Handover* h
       lookout_(files.lookout()),
       handover_(handover),
       is_for_relay_(is_for_relay),
-      slot_(region_, OwnSlot::for_lanes),
+      slot_(region_, use),
       cache_(log, files, options.geometry.cache_pages),
       committer_(log, marks, keeper, liveness_futex, slot_, cache_, pinned_) {}
 

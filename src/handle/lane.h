@@ -27,7 +27,7 @@ class Lane final : public PageReader {
  public:
   // `handover` is null if the handle shares nothing.
   Lane(const Log& log, const FileSet& files, Marks* marks, const Handover* handover, LogKeeper& keeper,
-       HandleLivenessFutex& liveness_futex, const Options& options, bool is_for_relay);
+       HandleLivenessFutex& liveness_futex, const Options& options, bool is_for_relay, SlotUse use);
 
   PageRef read(PageId id) override;
   SkimmedPage skim(PageId id, bool is_leaf) override;
@@ -79,7 +79,7 @@ class Lane final : public PageReader {
     return region_.bucket(id).key() < position && region_->reset.forgotten_at.load() < position;
   }
 
-  uint32_t slot() const { return slot_.index(); }  // below limits::slots_max, and no other live lane has it
+  uint32_t slot() const { return slot_.index(); }  // below slots_in_all, and no other live lane has it
   bool has_large_buffer() const { return Staging::is_large(region_, *slot_); }
 
  private:

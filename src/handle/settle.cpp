@@ -96,7 +96,7 @@ Fate settle_found(Handle& handle, const std::function<Finding()>& find) {
     } else if (!can_wait_for_position) {
       give_up_on_quorum(region);
     } else {
-      acknowledge(handle, &handle.lane()->committer(), commit.earliest, commit.latest, deadline);
+      acknowledge(handle, &handle.brief_lane()->committer(), commit.earliest, commit.latest, deadline);
       if (commit.earliest == commit.latest) return Fate::confirmed;
     }
   }
@@ -126,7 +126,7 @@ void flush_deferred(Handle& handle, const Deadline& deadline) {
   if (is_of_cluster(handle.log().region())) return await_deferred(handle, deadline);
   if (last <= handle.durable()) return;
   handle.outcomes().noting_doubt(
-      last, [&] { handle.lane()->committer().await_durable(last, Deadline(Deadline::forever)); });
+      last, [&] { handle.brief_lane()->committer().await_durable(last, Deadline(Deadline::forever)); });
 }
 
 void acknowledge_deferred(Handle& handle, const Deadline& deadline) {

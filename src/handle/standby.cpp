@@ -82,7 +82,7 @@ Finding await_finding(Handle& handle, const std::function<Finding()>& find, cons
     const Finding commit = find();
     if (commit.fate != Fate::pending || deadline.passed() || deadline.interrupted()) return commit;
     handle.files().check_is_current();
-    handle.lane()->committer().await_flush(commit.latest, deadline);
+    handle.brief_lane()->committer().await_flush(commit.latest, deadline);
     handle.await_commit_after(seen, deadline.nap(Deadline::poll_interval));
   }
 }

@@ -40,6 +40,9 @@ class Deadline {
     discounted_ += own_work;
   }
   platform::Nanos discounted() const { return discounted_; }
+  // How long the call and all its steps have waited for exclusive transactions. That is never its own work.
+  platform::Nanos held_up() const { return whole_call().held_up_; }
+  void note_held_up(platform::Nanos wait) const { whole_call().held_up_ += wait; }
   // See ExclusiveOptions::more_time, which must outlive this object.
   void extend_by(const std::function<std::chrono::nanoseconds()>& more_time) { more_time_ = &more_time; }
 
@@ -112,6 +115,8 @@ class Deadline {
  private:
   static constexpr platform::Nanos setbacks_min = 8;
 
+  const Deadline& whole_call() const { return call_ != nullptr ? call_->whole_call() : *this; }
+
   bool try_extend() const {
     const platform::Nanos more = more_time_ != nullptr ? std::min((*more_time_)().count(), forever) : 0;
     if (more > 0) {
@@ -129,6 +134,7 @@ class Deadline {
   const std::function<bool()>* interrupted_;
   const Deadline* call_ = nullptr;
   platform::Nanos discounted_ = 0;
+  mutable platform::Nanos held_up_ = 0;
   platform::Nanos setbacks_ = 0;
   mutable bool was_interrupted_ = false;
 };

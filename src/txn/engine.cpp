@@ -45,6 +45,7 @@ void Engine::ReturnWorkspace::operator()(Workspace* workspace) const noexcept {
   workspace->end();
   const Lane& lane = workspace->lane();
   if (!lane.has_large_buffer() && engine->idle_.try_seat(workspace, lane.slot())) return;
+  if (lane.slot() >= limits::slots_max) return delete workspace;  // it has moved to a brief lane
   if (engine->spare_.compare_exchange(nullptr, workspace)) return;
   engine->idle_.put(std::unique_ptr<Workspace>(workspace), lane.slot(), lane.has_large_buffer());
 }

@@ -81,6 +81,63 @@ TEST_F(Limits, SnapshotsLeaveASlotForACheckpoint) {
   db().checkpoint();
 }
 
+class AtTheLimitOfSnapshots : public Limits {
+ protected:
+  AtTheLimitOfSnapshots() {
+    options_.geometry.cache_pages = 8;
+    reopen();
+    reader_ = Database::open(path(), options_);
+  }
+  void TearDown() override {
+    snapshots_.clear();
+    reader_.reset();
+    Limits::TearDown();
+  }
+  void take_all(Database& database) {
+    EXPECT_THAT(
+        [&] {
+          for (;;) snapshots_.push_back(database.snapshot());
+        },
+        FailsWith(Errc::limit_exceeded));
+  }
+
+  std::optional<Database> reader_;
+  std::vector<Snapshot> snapshots_;
+};
+
+TEST_F(AtTheLimitOfSnapshots, OtherHandlesExclusiveTransactionsStopNoCheckpoint) {
+  std::vector<Database> workers;
+  while (workers.size() < 12) workers.push_back(Database::open(path(), options_));
+  Database checkpointer = Database::open(path(), options_);
+  take_all(reader_.value());
+  for (Database& worker : workers) {
+    Transaction transaction = worker.begin_exclusive();
+    transaction.add(table_, "count", 1);
+    transaction.commit();
+  }
+  checkpointer.checkpoint();
+}
+
+TEST_F(AtTheLimitOfSnapshots, TransactionsThatAreOpenCanCommitAndBeWaitedFor) {
+  load(numbered_rows(3000, 8));
+  Transaction reads = db().begin(), writes = db().begin(), deferred = db().begin();
+  for (uint64_t row = 0; row < 3000; row += 2) std::ignore = reads.get(table_, key_of(row));
+  reads.put(table_, "reads", "");
+  std::ignore = writes.get(table_, "absent");
+  for (uint64_t row = 0; row < 5000; ++row) writes.put(table_, "new" + key_of(row), "");
+  deferred.put(table_, "deferred", "");
+  take_all(db());
+  EXPECT_NO_THROW(reads.commit());
+  take_all(db());
+  EXPECT_NO_THROW(writes.commit());
+  take_all(db());
+  const Ticket ticket = deferred.commit_deferred();
+  take_all(db());
+  EXPECT_NO_THROW(db().wait(ticket));
+  take_all(db());
+  EXPECT_LT(snapshots_.size(), limits::slots_max);
+}
+
 size_t slots_in_use(const Handle& handle) {
   return std::ranges::count_if(handle.log().region()->slots,
                                [](const Slot& slot) { return slot.owner.load() != 0; });

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "api/fixture.h"
+#include "api/state.h"
 #include "shared/deadline.h"
 
 namespace wharf::test {
@@ -113,6 +114,41 @@ TEST_F(Progress, APausedHoldersClaimRunsOutAmongHandlesThatNeverWait) {
   EXPECT_TRUE(eventually([&] { return !caught([&] { put_without_waiting("lost"); }, Errc::busy); }));
 }
 
+TEST_F(Progress, APausedLargeUpdateKeepsItsPriorityNoLongerThanASmallOne) {
+  const auto child =
+      claimant("", [&](Transaction& writer) { put_all(writer, table_, numbered_rows(50'000, 1)); });
+  txn::Engine& engine = Database::State::engine_behind(db());
+  const txn::Engine::WorkspacePtr rival = engine.workspace();
+  rival->begin(txn::Mode::writing, Start::ordered);
+  rival->put(table_, "lost", "");
+  EXPECT_EQ(engine.claims().duration_of_elder(rival->writes(), {.began_at = last_position}),
+            400 * platform::millisecond);
+}
+
+// A busy machine only lowers the count.
+TEST_F(Progress, ACrowdBehindAClaimLooksAboutAsOftenAsAFewWould) {
+  constexpr int crowd = 200, looks_to_learn_its_size = 8;
+  const auto child = claimant("", [](Transaction&) {});
+  std::atomic<bool> is_over = false;
+  Database shared = Database::open(path(), {.timeout = 1h, .interrupted = [&] { return is_over.load(); }});
+  const auto began = std::chrono::steady_clock::now();
+  {
+    std::vector<std::jthread> threads;
+    threads.reserve(crowd);
+    while (threads.size() < crowd) {
+      threads.emplace_back([&] {
+        EXPECT_THAT([&] { shared.update([&](Transaction& writer) { writer.put(table_, "lost", ""); }); },
+                    FailsWith(Errc::interrupted));
+      });
+    }
+    EXPECT_TRUE(eventually([&] { return times_reached("txn.gave_way") >= crowd; }));
+    std::this_thread::sleep_for(500ms);
+    is_over = true;
+  }
+  const auto milliseconds = (std::chrono::steady_clock::now() - began) / 1ms;
+  EXPECT_LT(times_reached("txn.sleeps_behind_claim"), 20 * milliseconds + crowd * looks_to_learn_its_size);
+}
+
 TEST_F(Progress, ADeadHoldersClaimStopsNoWriterThatNeverWaits) {
   claimant("", [](Transaction&) {})->kill();
   EXPECT_NO_THROW(put_without_waiting("lost"));
@@ -137,6 +173,33 @@ TEST_F(Progress, AStreamOfExclusiveTransactionsDoesNotStarveASlowCommit) {
     if (step == "commit.before_order") std::this_thread::sleep_for(20ms);
   });
   EXPECT_NO_THROW(patient.update([&](Transaction& writer) { writer.put(table_, "slow", ""); }));
+}
+
+// A rival shuts the gate after each chunk, and opens it once the commit has slept ten times, which is about a fifth of its timeout.
+TEST_F(Progress, TheWaitsOfALargeCommitsChunksAddUp) {
+  Handle rival(path(), options_);
+  const Handle::LanePtr lane = rival.lane();
+  const platform::Atomic<uint32_t>& wakings = rival.log().region()->gate.wakings;
+  std::optional<uint32_t> shut_at;
+  Database impatient = Database::open(
+      path(), {.timeout = 500ms, .interrupted = [&, own = std::this_thread::get_id()] {
+                 if (std::this_thread::get_id() == own && shut_at && wakings.load() - *shut_at >= 10) {
+                   lane->committer().end_exclusive();
+                   shut_at.reset();
+                 }
+                 return false;
+               }});
+  Transaction large = impatient.begin();
+  for (uint64_t table = 0; table < 40; ++table)
+    put_all(large, large.create_table(key_of(table)), numbered_rows(30, 100));
+  instrumented::on_step([&, own = std::this_thread::get_id(), holds = 0](std::string_view step) mutable {
+    if (std::this_thread::get_id() != own || step != "txn.chunk_ordered" || ++holds > 15) return;
+    lane->committer().begin_exclusive(Deadline(Deadline::forever));
+    shut_at = wakings.load();
+  });
+  EXPECT_THAT([&] { large.commit(); }, FailsWith(Errc::busy));
+  instrumented::on_step(nullptr);
+  lane->committer().end_exclusive();
 }
 
 TEST_F(Progress, AnUpdateThatPriorityCannotHelpEndsAtItsTimeout) {

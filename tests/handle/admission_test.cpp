@@ -70,6 +70,62 @@ TEST_F(Crowd, ThousandsWhoStopInTheQueueHoldUpOneCommitAndNoMore) {
   EXPECT_EQ(steps_, 1);
 }
 
+TEST_F(Crowd, OneWhoWaitsForAnExclusiveTransactionKeepsItsTicket) {
+  Committer& holder = lanes_.back()->committer();
+  commit(*lanes_.back(), Deadline(Deadline::forever));
+  holder.begin_exclusive(Deadline(Deadline::forever));
+  const std::jthread waiter([&] { commit(*lanes_.front(), Deadline(Deadline::forever)); });
+  EXPECT_TRUE(test::eventually([&] { return region_->gate.wakings.load() != 0; }));
+  EXPECT_EQ(TicketQueue(region_, region_->admission.single).length(), 1);
+  holder.end_exclusive();
+}
+
+TEST_F(Crowd, OneWhoGivesUpOnAnExclusiveTransactionLeavesTheQueue) {
+  Committer& holder = lanes_.back()->committer();
+  commit(*lanes_.back(), Deadline(Deadline::forever));
+  holder.begin_exclusive(Deadline(Deadline::forever));
+  const std::function<bool()> has_slept = [&] { return region_->gate.wakings.load() != 0; };
+  EXPECT_TRUE(
+      caught([&] { commit(*lanes_.front(), Deadline(Deadline::forever, &has_slept)); }, Errc::interrupted));
+  EXPECT_EQ(TicketQueue(region_, region_->admission.single).length(), 0);
+  holder.end_exclusive();
+}
+
+// One real waiter, and a count of wakings that stands for thousands of others. A busy machine only lowers what is counted.
+class CrowdAtTheGate : public Crowd {
+ protected:
+  void expect_few_looks_and_fewer_probes(Atomic<uint32_t>& wakings,
+                                         const std::function<void(const Deadline&)>& wait) {
+    constexpr int looks = 8;
+    int looks_left = looks;
+    const std::function<bool()> at_each_look = [&] {
+      wakings.fetch_add(1'000'000);
+      return --looks_left == 0;
+    };
+    lanes_.back()->committer().begin_exclusive(Deadline(Deadline::forever));
+    count("exclusive.probes_holder", steps_);
+    const platform::Nanos began = platform::now();
+    EXPECT_TRUE(caught([&] { wait(Deadline(Deadline::forever, &at_each_look)); }, Errc::interrupted));
+    const platform::Nanos took = platform::now() - began;
+    EXPECT_GE(took, (looks - 3) * 100 * platform::millisecond);
+    EXPECT_LE(steps_, 2 + took / platform::second);
+    lanes_.back()->committer().end_exclusive();
+  }
+};
+
+TEST_F(CrowdAtTheGate, CommittersLeaveItsHolderTheCores) {
+  expect_few_looks_and_fewer_probes(region_->gate.wakings, [&](const Deadline& deadline) {
+    lanes_.front()->committer().admit(Retry::exclusive, deadline);
+  });
+}
+
+TEST_F(CrowdAtTheGate, ExclusiveTransactionsFarBackInTheLineLeaveItsHolderTheCores) {
+  expect_few_looks_and_fewer_probes(region_->gate.line.wakings, [&](const Deadline& deadline) {
+    region_->gate.line.tickets.fetch_add(100);
+    lanes_.front()->committer().begin_exclusive(deadline);
+  });
+}
+
 // The sleepers stand for live waiters. They keep their tickets, as they would behind a stalled disk.
 TEST_F(Crowd, AStandstillLetsInAFewOfTheLiveAndNotAll) {
   constexpr uint64_t sleepers = 200;

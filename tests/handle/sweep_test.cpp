@@ -132,6 +132,42 @@ TEST(Sweep, GoesOnInTheBackgroundWhenItsCallerLeavesHalfWay) {
   EXPECT_TRUE(horizon_comes_to(handle, end));
 }
 
+// A busy machine only lowers the count.
+TEST(Sweep, ThreadsThatWaitForAnothersLookAboutAsOftenAsAFewWould) {
+  constexpr int crowd = 200, looks_to_learn_its_size = 8;
+  const test::TempDir dir;
+  Handle handle(dir.file(), {});
+  const Handle::LanePtr lane = handle.lane();
+  const auto edit = [](PageEditor& editor) { return *editor.create(first_user_page) = 1, true; };
+  const LogPosition end = order_edits(lane->committer(), edit, handle.deadline()).value();
+  lane->committer().await_durable(end, handle.deadline());
+  struct Progress {
+    std::atomic<bool> is_held, may_go_on;
+    std::atomic<int> looks;
+  };
+  const auto progress = std::make_shared<Progress>();
+  instrumented::on_step([progress](std::string_view step) {
+    if (step == "checkpoint.awaits_another_thread") ++progress->looks;
+    if (step != "checkpoint_step.before_order") return;
+    progress->is_held = true;
+    progress->may_go_on.wait(false);
+  });
+  const auto checkpoint = [&] { handle.checkpoint(Deadline(Deadline::forever)); };
+  const platform::Nanos began = platform::now();
+  std::vector<std::jthread> threads;
+  threads.reserve(crowd);
+  threads.emplace_back(checkpoint);
+  EXPECT_TRUE(test::eventually([&] { return progress->is_held.load(); }));
+  while (threads.size() < crowd) threads.emplace_back(checkpoint);
+  platform::sleep_for(500 * platform::millisecond);
+  const int looks = progress->looks;
+  EXPECT_LT(looks, 30 * (platform::now() - began) / platform::millisecond + crowd * looks_to_learn_its_size);
+  progress->may_go_on = true;
+  progress->may_go_on.notify_all();
+  threads.clear();
+  instrumented::on_step(nullptr);
+}
+
 TEST(Worker, WakesFromAnySleep) {
   std::counting_semaphore<> steps(0);
   Worker worker(ErrorLog::none(), "test", [&] {

@@ -1,5 +1,7 @@
 // A call cleans up its own work at once, and others' while it has time.
+#include "api/state.h"
 #include "operations/fixture.h"
+#include "tree/space.h"
 
 namespace wharf::test {
 namespace {
@@ -26,6 +28,17 @@ class CleaningUp : public TinyApi {
   std::unique_ptr<Child> publisher() {
     return stopped_at("txn.published", [&] { load(numbered_rows(4000, 100)); });
   }
+
+  void expect_reuse_after_kills(const std::string& step, const std::function<void()>& work) {
+    const auto pages_after_a_kill = [&] {
+      stopped_at(step, work)->kill();
+      const Handle::LanePtr lane = Database::State::engine_behind(db()).handle().lane();
+      lane->pin(Start::ordered);
+      return tree::page_count(*lane);
+    };
+    const uint64_t first = pages_after_a_kill();
+    for (int kills = 0; kills < 4; ++kills) EXPECT_LT(pages_after_a_kill(), 2 * first);
+  }
 };
 
 TEST_F(CleaningUp, CreatingATableMergesAnothersTransactionOnlyWhileItHasTime) {
@@ -39,6 +52,18 @@ TEST_F(CleaningUp, OneWithNoPlaceForItsLayerSetMergesAnothersOnlyWhileItHasTime)
   put("z", "so that the layers must be merged");
   for (int sets = 0; sets < 5; ++sets) publisher()->kill();
   EXPECT_LE(chunks_done_by("txn.drained_chunk", [](Database& database) { database.table("new"); }), 1U);
+}
+
+TEST_F(CleaningUp, ALoadTakesThePagesOfThoseThatWereKilled) {
+  expect_reuse_after_kills("txn.bulk_synced", [&] {
+    BulkLoader loader = db().bulk_load(table_);
+    for (const auto& [key, value] : numbered_rows(4000, 100)) loader.append(key, value);
+    loader.commit();
+  });
+}
+
+TEST_F(CleaningUp, ALargeTransactionTakesThePagesOfThoseThatWereKilled) {
+  expect_reuse_after_kills("txn.before_publish", [&] { load(numbered_rows(4000, 100)); });
 }
 
 TEST_F(CleaningUp, ACommitFreesGarbageBeforeItGivesUpForLackOfRoom) {

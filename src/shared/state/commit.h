@@ -23,12 +23,13 @@ struct CommitState {
 // NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding): waiters spin on `front`
 struct alignas(128) LineState {
   struct Seat {
-    Atomic<uint32_t> asleep;
+    BellState bell;
     Atomic<uint32_t> gone;  // the last ticket here whose owner gave up, plus one
   };
 
   Atomic<uint64_t> front;
   alignas(128) Atomic<uint64_t> tickets;
+  Atomic<uint32_t> wakings;                  // shared/waiter.h
   alignas(128) std::array<Seat, 256> seats;  // by ticket. In a longer line, some are woken for nothing
 };
 
@@ -43,7 +44,8 @@ struct alignas(128) DisclosureState {
 struct alignas(128) GateState {
   Atomic<uint64_t> holder;
   Atomic<uint64_t> heir;
-  Atomic<uint32_t> signal;
+  BellState signal;          // rung when it opens
+  Atomic<uint32_t> wakings;  // shared/waiter.h
   Atomic<uint32_t> takings;  // a hint: raised before each, so that waiters can tell two by one holder apart
   LineState line;
   DisclosureState disclosure;

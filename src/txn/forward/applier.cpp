@@ -141,7 +141,7 @@ void Applier::Parts::receive(Bytes message) {
 
 // A slot's next request takes the place of one that still waits, whose worker has given up.
 Job& Applier::Parts::add_job(uint64_t request, uint64_t slot, const Terms& terms) {
-  if (slot >= limits::slots_max) fail_malformed("it is from no slot");
+  if (slot >= slots_in_all) fail_malformed("it is from no slot");
   std::erase_if(jobs, [&](const Job& job) { return job.verdict.slot == slot; });
   trace(handle.log().region(), "arrived", request);
   if (terms.losses == 0) claims.forget(slot);
@@ -181,7 +181,7 @@ bool Applier::Parts::assemble(const Part& part, Bytes bytes, std::string& whole)
 
 void Applier::Parts::receive_part(Bytes message) {
   const auto part = take<Part>(message);
-  if (part.slot >= limits::slots_max || part.total > limits::forwarded_bytes_max ||
+  if (part.slot >= slots_in_all || part.total > limits::forwarded_bytes_max ||
       uint64_t{part.offset} + message.size() > part.total)
     fail_malformed("a part lies outside its request");
   std::string whole;

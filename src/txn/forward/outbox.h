@@ -93,8 +93,8 @@ struct OutboxState {
   Atomic<uint64_t> news;  // after any change that the relay should see
   Atomic<uint64_t> doubts;
 
-  alignas(128) std::array<Atomic<uint64_t>, limits::slots_max> postings;
-  std::array<Atomic<StagedAt>, limits::slots_max> cells;  // each is set once, by an owner of its slot
+  alignas(128) std::array<Atomic<uint64_t>, slots_in_all> postings;
+  std::array<Atomic<StagedAt>, slots_in_all> cells;  // each is set once, by an owner of its slot
 };
 
 class Outbox {

@@ -13,7 +13,7 @@ struct Receipt {
 };
 
 std::string receipt_key(const ReceiptName& name) {
-  static_assert(limits::slots_max <= UINT16_MAX);
+  static_assert(slots_in_all <= UINT16_MAX);
   return pack(name.host, static_cast<uint8_t>(name.slot >> 8), static_cast<uint8_t>(name.slot),
               static_cast<uint8_t>(name.member));
 }

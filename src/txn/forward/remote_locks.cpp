@@ -109,7 +109,7 @@ void LockWatch::look(std::vector<std::string>& messages) {
 
 void ProxyLocks::receive(Bytes wants) {
   const auto head = take<Wants>(wants);
-  if (head.slot >= limits::slots_max) fail_malformed("it is from no slot");
+  if (head.slot >= slots_in_all) fail_malformed("it is from no slot");
   const auto has = [&](uint16_t flag) { return (head.flags & flag) != 0; };
   LockHolder::Terms terms{.outlook = {.directions = head.directions, .step = head.step},
                           .will_show = has(Wants::will_show),

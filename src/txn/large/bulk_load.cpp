@@ -40,6 +40,7 @@ void BulkLoad::switch_to(Table table) {
     read_as_empty(*engine_.begin(Mode::writing, Fresh::with_deferred), table, Errc::invalid_argument);
   current_ =
       &trees_.try_emplace(table.id, engine_, workspace_->lane(), expected_pages, images_).first->second;
+  current_->pages.share(garbage_);
 }
 
 LogPosition BulkLoad::commit() {

@@ -35,6 +35,7 @@ class BulkLoad {
   Engine::WorkspacePtr workspace_;
   std::shared_ptr<ImageQueue> images_ =
       std::make_shared<ImageQueue>(engine_.handle(), engine_.spare_buffers());
+  Cleanup::Garbage garbage_;
   std::map<uint64_t, Tree> trees_;  // by the id of their table
   Tree* current_ = nullptr;
 };

@@ -28,6 +28,11 @@ void Chunker::owe_most_room() {
   room_owed_ = room_max;
 }
 
+Deadline Chunker::deadline() const {
+  const platform::Nanos spent = held_up_before_ ? call_.held_up() - *held_up_before_ : 0;
+  return call_.for_step(std::max<platform::Nanos>(patience_ - spent, 0));
+}
+
 void Chunker::check_interrupt() const {
   call_.check_interrupted(handle_.path(), "a large transaction to be written");
 }

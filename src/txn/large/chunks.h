@@ -36,10 +36,15 @@ class Chunk final : public PageEditor {
 
 class Chunker {
  public:
-  // As a part of a call. A chunk that is ordered is progress, so each may wait for the whole of `patience`.
+  // As a part of a call. A chunk that is ordered is progress, so each may wait for the disk for the whole of `patience`.
+  // But their waits for exclusive transactions add up.
   Chunker(Handle& handle, const Deadline& call, platform::Nanos patience)
-      : handle_(handle), call_(call.for_step(patience)), patience_(patience) {}
+      : handle_(handle),
+        call_(call.for_step(patience)),
+        patience_(patience),
+        held_up_before_(call.held_up()) {}
   Chunker(Handle& handle, const Deadline& call) : Chunker(handle, call, call.left()) {}
+  // For work that no timeout bounds as a whole, such as a bulk load or a compaction.
   explicit Chunker(Handle& handle)
       : handle_(handle), call_(handle.deadline()), patience_(handle.options().timeout.count()) {}
 
@@ -56,15 +61,16 @@ class Chunker {
   // `at_once` leaves no room before it, for a caller that sees to that itself.
   LogPosition commit(Lane& lane, const std::function<void(Chunk&)>& work, bool at_once = false);
 
-  Deadline deadline() const { return call_.for_step(patience_); }  // for one chunk, from now
-  void check_interrupt() const;                                    // as `commit` does first
+  Deadline deadline() const;     // for one chunk, from now
+  void check_interrupt() const;  // as `commit` does first
 
  private:
   void leave_room();
 
   Handle& handle_;
-  Deadline call_;  // only for its interruption
+  Deadline call_;  // only for its interruption, and for how long it has been held up
   platform::Nanos patience_;
+  std::optional<platform::Nanos> held_up_before_;
   std::optional<CommitNumber> last_commit_;
   platform::Nanos last_ended_at_ = 0;
   platform::Nanos room_owed_ = 0;

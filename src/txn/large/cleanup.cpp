@@ -164,8 +164,10 @@ void Cleanup::finish_own(Lane& lane, const Deadline& call, uint64_t own) {
       free_chunk(lane, is_own ? chunker : for_others, garbage);
     }
   });
-  if (!finished) reached("txn.cleanup_left");
   lane.unpin();
+  if (finished) return;
+  reached("txn.cleanup_left");
+  if (call.held_up() != 0) leave_to_drainer();
 }
 
 Drain Cleanup::drain_below(Lane& lane, const Deadline& call, uint32_t count) {
@@ -210,6 +212,21 @@ bool Cleanup::free_garbage(Lane& lane, const Deadline& call) {
   return freed;
 }
 
+bool Cleanup::has_garbage(Garbage& garbage) {
+  if (!garbage) {
+    garbage.emplace();
+    handle_.errors().attempt("cleanup.free", [&] { garbage = find_garbage(*handle_.brief_lane()); });
+  }
+  return !garbage->empty();
+}
+
+// Garbage that cannot be freed stops no other work.
+void Cleanup::free_some(Lane& lane, Chunker& chunker, Garbage& garbage) {
+  std::vector<uint64_t>& ids = garbage.value();
+  const auto free = [&] { free_chunk(lane, chunker, ids); };
+  if (caught(free, Errc::corrupt, Errc::io, Errc::no_space, Errc::limit_exceeded)) ids.clear();
+}
+
 Cleanup::Drained Cleanup::drain_alone(Lane& lane, Chunker& chunker, const Deadline& deadline) {
   Drained drained = Drained::nothing;
   Drain drain(&beats_, false);
@@ -220,12 +237,21 @@ Cleanup::Drained Cleanup::drain_alone(Lane& lane, Chunker& chunker, const Deadli
   return drained;
 }
 
-// A close waits for one call of this. After an error it rests until another commit is slowed.
+void Cleanup::leave_to_drainer() {
+  drainer_has_work_.store(1);
+  std::ignore = drainer_.try_nudge();  // with no thread, later commits go on helping
+}
+
+// A close waits for one call of this. It outlasts exclusive transactions, but after any other error it rests until another commit is slowed.
 std::optional<platform::Nanos> Cleanup::drain_in_background() {
   if (!drainer_has_work_.compare_exchange(1, 0)) return std::nullopt;
   const Deadline slice(help_time_max);
   Chunker chunker(handle_, slice, help_time_max);
-  if (drain_alone(*handle_.lane(), chunker, slice) != Drained::until_deadline) return std::nullopt;
+  Drained drained = Drained::until_deadline;
+  const std::optional<Error> busy =
+      caught([&] { drained = drain_alone(*handle_.brief_lane(), chunker, slice); }, Errc::busy);
+  if (busy && slice.held_up() == 0) throw Error(*busy);
+  if (drained != Drained::until_deadline) return std::nullopt;
   drainer_has_work_.store(1);
   return 0;
 }
@@ -255,10 +281,8 @@ void Cleanup::help(Lane& lane, const Deadline& call, platform::Nanos transaction
     });
     lane.unpin();
     if (drained == Drained::until_deadline &&
-        (now - transaction_began_at > help_time_max || sometimes("txn.drains_in_background"))) {
-      drainer_has_work_.store(1);
-      std::ignore = drainer_.try_nudge();  // with no thread, later commits go on helping
-    }
+        (now - transaction_began_at > help_time_max || sometimes("txn.drains_in_background")))
+      leave_to_drainer();
   }
   if (worked) reached("txn.helped");
   const platform::Nanos done_at = platform::now();
@@ -338,7 +362,7 @@ bool Cleanup::disown_abandoned(Lane& lane) {
 }
 
 std::optional<platform::Nanos> Cleanup::retry_disowning() {
-  if (abandoned().empty() || disown_abandoned(*handle_.lane())) return std::nullopt;
+  if (abandoned().empty() || disown_abandoned(*handle_.brief_lane())) return std::nullopt;
   return disown_retry_interval;
 }
 

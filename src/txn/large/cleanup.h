@@ -34,6 +34,11 @@ class Cleanup {
   bool free_garbage(Lane& lane, const Deadline& call);
   bool make_room(Lane& lane,
                  const Deadline& call);  // the same, or else for the feed's commits that are past its limits
+  // What one piece of long work has found to free. It holds only for the tenure of that work's lanes.
+  using Garbage = std::optional<std::vector<uint64_t>>;
+  // These two are for one that would otherwise lengthen the file, and leave the lane its snapshot. The first looks only once.
+  bool has_garbage(Garbage& garbage);
+  void free_some(Lane& lane, Chunker& chunker, Garbage& garbage);
   // Does a chunk, if there is work that nobody else is getting on with. As a rule it reads only a clock.
   // That work may be what slowed the caller's transaction, so it goes on for up to as long again. If that is longer than a commit
   // should help, a thread drains the rest.
@@ -61,6 +66,7 @@ class Cleanup {
   std::set<uint64_t> abandoned();
   bool disown_abandoned(Lane& lane);
   std::optional<platform::Nanos> retry_disowning();
+  void leave_to_drainer();
   std::optional<platform::Nanos> drain_in_background();
 
   Handle& handle_;

@@ -224,6 +224,7 @@ bool LayerSetWriter::build_aside(const Plan& plan) {
       workspace_.reads().keys.empty() ? Handle::LanePtr(nullptr, {&handle}) : workspace_.second_lane();
   Lane& lane = own ? *own : workspace_.lane();
   UnpublishedPages pages(engine_, lane, chunker_, plan.pages + 1);
+  pages.share(garbage_);
   pages.acquire_expected();
   if (!still_holds()) return false;
   tree::Builder builder(lane, pages);

@@ -60,6 +60,7 @@ class LayerSetWriter {
   CatchUp& catch_up_;
   Chunker chunker_;
   LargeEvents events_{engine_, workspace_, catch_up_, chunker_};
+  Cleanup::Garbage garbage_;
   std::vector<Plan> plans_;
   size_t built_ = 0;  // so many of the plans are hidden trees by now
   Hidden directory_;

@@ -51,14 +51,19 @@ tree::Run UnpublishedPages::take(uint32_t wanted) {
   return run;
 }
 
+// Garbage is freed before the file is lengthened, or a load that is killed and started again would lengthen it each time.
 void UnpublishedPages::acquire(uint32_t count) {
   std::vector<tree::Run> runs;
   bool lent = false;
-  owned_from_ = chunker_.commit(*lane_, [&](Chunk& pages) {
-    runs = tree::lend_to_hidden(pages, hidden_id_, loans_, count);
-    lent = !runs.empty();
-    if (!lent) runs = {tree::reserve_for_hidden(pages, hidden_id_, count)};
-  });
+  while (runs.empty()) {
+    const bool has_garbage = engine_.cleanup().has_garbage(*garbage_);
+    owned_from_ = chunker_.commit(*lane_, [&](Chunk& pages) {
+      runs = tree::lend_to_hidden(pages, hidden_id_, loans_, count);
+      lent = !runs.empty();
+      if (!lent && !has_garbage) runs = {tree::reserve_for_hidden(pages, hidden_id_, count)};
+    });
+    if (runs.empty()) engine_.cleanup().free_some(*lane_, chunker_, *garbage_);
+  }
   if (lent) {
     reached("txn.bulk_borrowed");
     ++loans_;

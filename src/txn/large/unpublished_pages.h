@@ -21,6 +21,9 @@ class UnpublishedPages : public tree::PageSink {
   UnpublishedPages& operator=(const UnpublishedPages&) = delete;
   ~UnpublishedPages() override;
 
+  // So that many of these look for garbage only once. It must outlive this object.
+  void share(Cleanup::Garbage& garbage) { garbage_ = &garbage; }
+
   // Takes the expected pages now. They can replace stored ones only if no snapshot is older than this, the caller's included.
   void acquire_expected() { acquire(expected_pages_); }
 
@@ -52,6 +55,8 @@ class UnpublishedPages : public tree::PageSink {
   uint32_t expected_pages_;
   uint32_t acquired_pages_ = 0;
   uint32_t loans_ = 0;
+  Cleanup::Garbage own_garbage_;
+  Cleanup::Garbage* garbage_ = &own_garbage_;
   uint64_t hidden_id_ = 0;
   std::deque<tree::Run> unused_;
   LogPosition owned_from_{};  // the end of the last commit that gave it pages

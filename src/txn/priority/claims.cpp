@@ -40,12 +40,10 @@ constexpr uint32_t sighted_state_mask = (1U << sighted_state_bits) - 1;
 // claim, which costs that one its priority and nothing else.
 struct Claims::Shared {
   struct alignas(64) Seat {
-    // Odd while the claim counts. It only grows, and waiters sleep on it.
+    // Odd while the claim counts. It only grows.
     platform::Atomic<uint32_t> state;
     // When a waiter that would not outlast the claim first saw it. A stale or lost one ends a claim early or late.
     platform::Atomic<uint32_t> sighted;
-    // Set by waiters, and cleared by whoever ends the claim. A lost wake-up costs one liveness_interval.
-    std::atomic<uint8_t> has_waiters;
     // The holder writes these three. The second is for reports, and the third is `long_claims_made` as of its granting.
     std::atomic<Kind> kind;
     std::atomic<uint16_t> slot;
@@ -84,13 +82,14 @@ struct Claims::Shared {
   // Raised by a holder once its claim counts. If it stops first, commits already under way are not sent back.
   platform::Atomic<uint64_t> long_claims_made;
   Seat seats[seat_count];
+  WaitState for_ends[seat_count];  // woken by whoever ends that seat's claim
 };
 
 Claims::Claims(Handle& handle, MutableBytes shared)
     : handle_(handle),
       shared_(*reinterpret_cast<Shared*>(shared.data())),
       first_buffers_(shared.subspan(sizeof(Shared))) {
-  static_assert(sizeof(Shared::Seat) == 64 && limits::slots_max <= UINT16_MAX);
+  static_assert(sizeof(Shared::Seat) == 64 && slots_in_all <= UINT16_MAX);
   INVARIANT(shared.size() >= 2 * sizeof(Shared));
 }
 
@@ -187,13 +186,11 @@ std::optional<Claims::Held> Claims::renew(Held claim) {
 void Claims::release(Held claim) {
   Shared::Seat& seat = shared_.seats[claim.seat];
   if (!seat.state.compare_exchange(claim.state, (claim.state | 1) + 1)) return;
-  const bool has_waiters = seat.has_waiters.load(std::memory_order_relaxed) != 0;
-  seat.has_waiters.store(0, std::memory_order_relaxed);
   for (uint64_t taken = shared_.taken.load();
        !shared_.taken.compare_exchange(taken, taken & ~(uint64_t{1} << claim.seat));) {
     taken = shared_.taken.load();
   }
-  if (has_waiters) platform::futex_wake(seat.state);
+  Waiter::wake_all(shared_.for_ends[claim.seat]);
 }
 
 // Ends the claim if it has none left.
@@ -277,9 +274,9 @@ void Claims::share_sighting(Held claim, platform::Nanos now) {
   sightings_[claim.seat].backdate(now - (milliseconds - 1) * platform::millisecond);
 }
 
-void Claims::await_end(Held claim, const Deadline& deadline, diag::Stopwatch& stopwatch) {
+void Claims::await_end(Held claim, Waiter& waiter, const Deadline& deadline, diag::Stopwatch& stopwatch) {
   Shared::Seat& seat = shared_.seats[claim.seat];
-  const uint32_t holder = seat.slot.load(std::memory_order_relaxed) % limits::slots_max;
+  const uint32_t holder = seat.slot.load(std::memory_order_relaxed) % slots_in_all;
   const diag::InPhase phase(stopwatch, diag::Phase::priority);
   const platform::Nanos began = platform::now();
   if (deadline.left() < time_left(claim, began)) share_sighting(claim, began);
@@ -287,7 +284,8 @@ void Claims::await_end(Held claim, const Deadline& deadline, diag::Stopwatch& st
     const platform::Nanos left = time_left(claim, now);
     if (left == 0) return;
     const bool gives_up = deadline.passed();
-    if ((gives_up || now - began >= liveness_interval) && !handle_.alive(seat.owner.get())) {
+    const bool probes = gives_up || (now - began >= liveness_interval && waiter.is_probe_due());
+    if (probes && !handle_.alive(seat.owner.get())) {
       reached("txn.claim_of_dead_holder");
       return release(claim);
     }
@@ -295,21 +293,23 @@ void Claims::await_end(Held claim, const Deadline& deadline, diag::Stopwatch& st
     deadline.check_interrupted(handle_.path(), what);
     if (gives_up) deadline.check(handle_.path(), what, ", in ", describe_line(handle_.diag(), holder));
     stopwatch.waits_for(holder);
-    seat.has_waiters.store(1, std::memory_order_relaxed);
-    platform::futex_wait(seat.state, claim.state, deadline.nap(std::min(left, liveness_interval)));
+    reached("txn.sleeps_behind_claim");
+    waiter.sleep(std::min(left, liveness_interval), deadline);
   }
 }
 
 bool Claims::await_elders(const WriteSet* writes, Rank rank, const Deadline& deadline,
                           diag::Stopwatch& stopwatch, Cleared& cleared) {
-  bool waited = false;
+  uint32_t seat = seat_count;
+  std::optional<Waiter> waiter;  // outlasts the renewals of a claim, and so what it has learnt of its company
   while (const auto elder = nearest_elder(writes, rank, cleared)) {
     if (!holds(*elder)) continue;  // its keys may have been changing
     reached("txn.gave_way");
-    await_end(*elder, deadline, stopwatch);
-    waited = true;
+    if (std::exchange(seat, elder->seat) != elder->seat || !waiter)
+      waiter.emplace(shared_.for_ends[elder->seat]);
+    await_end(*elder, *waiter, deadline, stopwatch);
   }
-  return waited;
+  return waiter.has_value();
 }
 
 bool Claims::has_elder(const WriteSet& writes, Rank rank, bool are_new, uint64_t& long_claims_seen) {

@@ -19,6 +19,7 @@
 
 #include "handle/handle.h"
 #include "shared/sighting.h"
+#include "shared/waiter.h"
 #include "txn/priority/claim_keys.h"
 
 namespace wharf::txn {
@@ -97,7 +98,7 @@ class Claims {
   std::optional<Held> nearest_elder(const WriteSet* writes, Rank rank, Cleared& cleared);
   std::optional<Held> nearest_among(uint64_t taken, const WriteSet* writes, Rank rank, Cleared& cleared);
   void share_sighting(Held claim, platform::Nanos now);
-  void await_end(Held claim, const Deadline& deadline, diag::Stopwatch& stopwatch);
+  void await_end(Held claim, Waiter& waiter, const Deadline& deadline, diag::Stopwatch& stopwatch);
 
   Handle& handle_;
   Shared& shared_;

@@ -1,4 +1,4 @@
-// Keeps a claim going for a slow body, but only while its process runs: a pause stops this thread too, and the claim then
+// Keeps a claim going for a slow body or a large commit, but only while its process runs: a pause stops this thread too, and the claim then
 // runs out as quickly as any other.
 #pragma once
 
