@@ -18,7 +18,7 @@ class TicketWatch final : public ops::Watch {
     Database::State::engine_behind(database_).ask_about(ticket_, [&] { Watch::check_files(handle); });
   }
 
-  Change catch_up() override {
+  Change advance(ops::RecentCommits* /*recent*/) override {
     const Position seen = number_of(handle_.confirmed());
     if (database_.poll(ticket_)) return {Change::Kind::certain, ticket_.position};
     // A flush ends or fails by itself, but a majority may stay away for good.
@@ -44,7 +44,7 @@ class LaterWatch final : public ops::Watch {
         after_(start.position()),
         make_(std::move(make)) {}
 
-  Change catch_up() override {
+  Change advance(ops::RecentCommits* recent) override {
     if (!watch_) {
       if (!is_token(after_)) after_ = number_of(ops::position_for(database_, after_));
       const LogPosition seen = handle_.confirmed();
@@ -53,7 +53,7 @@ class LaterWatch final : public ops::Watch {
         return {Change::Kind::none, number_of(seen)};
       watch_ = make_(ops::position_for(database_, after_));
     }
-    const Change change = start_.judge(watch_->catch_up());
+    const Change change = start_.judge(watch_->advance(recent));
     return change ? start_.give_out(change) : change;
   }
   std::span<const PageId> telltales() const override {
@@ -77,11 +77,14 @@ class LaterWatch final : public ops::Watch {
 struct [[gnu::visibility("hidden")]] Notifier::State {
   explicit State(const Database& of) : database(of) {}
 
-  uint64_t begin(const std::shared_ptr<ops::Watch>& watch) {
+  uint64_t begin(const std::shared_ptr<ops::Watch>& watch, bool is_for_ticket = false) {
     const uint64_t wait = mailbox.open_wait();
     try {
       if (const std::optional<LogPosition> seen = events::look(handle, mailbox, wait, *watch))
-        (watch->telltales().empty() ? for_every_flush : for_few_pages).add(wait, watch, *seen);
+        (is_for_ticket                ? for_tickets
+         : watch->telltales().empty() ? for_every_flush
+                                      : for_few_pages)
+            .add(wait, watch, *seen);
     } catch (const std::exception&) {
       cancel(wait);
       throw;
@@ -95,6 +98,7 @@ struct [[gnu::visibility("hidden")]] Notifier::State {
 
   void cancel(uint64_t wait) {
     mailbox.cancel(wait);
+    for_tickets.remove(wait);
     for_every_flush.remove(wait);
     for_few_pages.remove(wait);
   }
@@ -103,6 +107,8 @@ struct [[gnu::visibility("hidden")]] Notifier::State {
   txn::Engine& engine = Database::State::engine_behind(database);
   Handle& handle = engine.handle();
   events::Mailbox mailbox{handle.path()};
+  // So that no commit waits for the looks of other watches.
+  events::WatchThread for_tickets{handle, mailbox, false};
   events::WatchThread for_every_flush{handle, mailbox, false};
   events::WatchThread for_few_pages{handle, mailbox, true};
 };
@@ -143,7 +149,8 @@ std::optional<Event> Notifier::next() {
 uint64_t Notifier::expect_durable(Ticket ticket) {
   State& state = live(state_);
   return state.handle.outcomes().after_ordering(ticket, [&] {
-    return state.begin(std::make_shared<TicketWatch>(state.database, state.handle, ticket));
+    return state.begin(std::make_shared<TicketWatch>(state.database, state.handle, ticket),
+                       /*is_for_ticket=*/true);
   });
 }
 

@@ -6,13 +6,14 @@
 
 namespace wharf::events {
 
-std::optional<LogPosition> look(Handle& handle, Mailbox& mailbox, uint64_t wait, ops::Watch& watch) noexcept {
+std::optional<LogPosition> look(Handle& handle, Mailbox& mailbox, uint64_t wait, ops::Watch& watch,
+                                ops::RecentCommits* recent) noexcept {
   Event event{wait};
   try {
     watch.check_files(handle);
     // The caller may be an event loop, and a rewrite can take minutes.
     const Change nothing_yet{Change::Kind::none, number_of(handle.confirmed())};
-    event.change = handle.is_being_rewritten() ? nothing_yet : watch.catch_up();
+    event.change = handle.is_being_rewritten() ? nothing_yet : watch.advance(recent);
   } catch (const std::exception&) {
     event.failure = std::current_exception();
   }
@@ -47,6 +48,7 @@ bool WatchThread::try_add(uint64_t wait, const std::shared_ptr<ops::Watch>& watc
   if (dozes_ && (watch->telltales().empty() || !set_alarms(region, watch->telltales(), seen)))
     wake_sleepers_for_any_alarm(region);
   watches_.emplace(wait, watch);
+  arrivals_at_ = std::min(arrivals_at_, seen);
   has_arrivals_ = true;
   return true;
 }
@@ -67,14 +69,18 @@ std::optional<platform::Nanos> WatchThread::step() {
   std::unique_lock lock(mutex_);
   if (watches_.empty()) return std::nullopt;
   const std::vector<Watches::value_type> watches(watches_.begin(), watches_.end());
-  const LogPosition looked_at = looked_at_ = handle_.confirmed();
+  looked_at_ = handle_.confirmed();
+  const LogPosition begin =
+      std::min(std::exchange(arrivals_at_, last_position), std::exchange(others_at_, last_position));
+  ops::RecentCommits recent(handle_.log(), begin, looked_at_);
   has_arrivals_ = false;
   lock.unlock();
 
   bool may_doze = dozes_;
   size_t left = 0;
   for (const auto& [wait, watch] : watches) {
-    if (const std::optional<LogPosition> seen = look(handle_, mailbox_, wait, *watch)) {
+    if (const std::optional<LogPosition> seen = look(handle_, mailbox_, wait, *watch, &recent)) {
+      others_at_ = std::min(others_at_, *seen);
       may_doze = may_doze && !watch->telltales().empty() && set_alarms(region, watch->telltales(), *seen);
       ++left;
     } else {
@@ -86,7 +92,8 @@ std::optional<platform::Nanos> WatchThread::step() {
   // Any failure that matters to a watch is met again when it looks.
   const std::function<bool()> has_news = [this] { return this->has_news(); };
   const bool went_well = handle_.errors().attempt("watch.background", [&] {
-    if (!has_news()) ops::await_progress(handle_, looked_at, Deadline(2 * ops::abandoned_after, &has_news));
+    if (!has_news())
+      ops::await_progress(handle_, recent.end(), Deadline(2 * ops::abandoned_after, &has_news));
   });
   return went_well || has_news() ? 0 : platform::millisecond;
 }

@@ -14,7 +14,8 @@
 namespace wharf::events {
 
 // Has the watch catch up, and ends its wait if that is due. Otherwise returns how far it has looked.
-std::optional<LogPosition> look(Handle& handle, Mailbox& mailbox, uint64_t wait, ops::Watch& watch) noexcept;
+std::optional<LogPosition> look(Handle& handle, Mailbox& mailbox, uint64_t wait, ops::Watch& watch,
+                                ops::RecentCommits* recent = nullptr) noexcept;
 
 // Thread-safe.
 class WatchThread {
@@ -41,8 +42,10 @@ class WatchThread {
   Mailbox& mailbox_;
   bool dozes_;
   platform::Mutex mutex_;
-  Watches watches_;          // only the thread calls them
-  LogPosition looked_at_{};  // it sleeps until a later position is confirmed
+  Watches watches_;                          // only the thread calls them
+  LogPosition looked_at_{};                  // it sleeps until a later position is confirmed
+  LogPosition arrivals_at_ = last_position;  // the least position of the watches that were added since
+  LogPosition others_at_ = last_position;    // and of the rest. Only the thread uses it
   bool has_arrivals_ = false;
   Worker worker_{handle_.errors(), "watch.background", [this] { return step(); }};
 };

@@ -134,6 +134,51 @@ TEST_F(Notifying, WaitsThatBeginBesideAWriterMissNoChangeOfTheirKeys) {
   EXPECT_EQ(seen, made);
 }
 
+TEST_F(Notifying, ManyWaitsShareOneReadingOfTheLog) {
+  constexpr uint64_t waits = 200;
+  load(numbered_rows(2000, 900));
+  const Table other = db().table("other");
+  db().checkpoint();
+  const Position start = position();
+  for (uint64_t wait = 0; wait < waits; ++wait) std::ignore = notifier_->expect_change(table_, {}, start);
+  const uint64_t before = times_reached("watch.reads_log");
+  db().update([&](Transaction& writer) { writer.put(other, "key", ""); });
+  const Position changed = set(key_of(1000), "new");
+  for (uint64_t wait = 0; wait < waits; ++wait) EXPECT_EQ(await_event().change.position, changed);
+  EXPECT_LT(times_reached("watch.reads_log") - before, waits / 4);
+}
+
+// Keys are long and differ late, so branches split often. Deferred commits give each round of looks many of them.
+TEST_F(Notifying, WaitsThatShareARoundEachFindTheFirstChangeToTheirRange) {
+  constexpr uint64_t key_count = 4000, range_keys = 50;
+  const auto key = [](uint64_t number) {
+    return key_of(number / 200) + std::string(700, 'x') + key_of(number);
+  };
+  std::mt19937 random(1);
+  for (const char* const choice : {"", "watch.short_round"}) {
+    instrumented::always_choose(choice);
+    const Table table = db().table(std::string("long keys") + choice);
+    db().checkpoint();
+    const Position start = position();
+    std::map<uint64_t, uint64_t> ranges;  // by wait
+    for (uint64_t first = 0; first < key_count; first += range_keys)
+      ranges[notifier_->expect_change(table, {key(first), key(first + range_keys)}, start)] =
+          first / range_keys;
+    std::map<uint64_t, Position> first_changes;  // by range
+    for (uint64_t count = 0; first_changes.size() < key_count / range_keys; ++count) {
+      const uint64_t number = random() % key_count;
+      const Ticket ticket =
+          db().update_deferred([&](Transaction& writer) { writer.put(table, key(number), key_of(count)); });
+      first_changes.emplace(number / range_keys, ticket.position);
+    }
+    for (size_t left = ranges.size(); left > 0; --left) {
+      const Event event = await_event();
+      EXPECT_EQ(event.change.position, first_changes.at(ranges.at(event.wait)));
+    }
+  }
+  instrumented::always_choose(nullptr);
+}
+
 TEST_F(Notifying, AFeedWakesForEachOfItsCommitsAndForNoOther) {
   const Table other = db().table("other");
   Feed feed = db().feed(enable_feed(db(), {"main"}, {.keep_bytes = 1 << 20}));

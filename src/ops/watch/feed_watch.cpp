@@ -27,7 +27,7 @@ class FeedWatch final : public Watch {
  public:
   FeedWatch(Handle& handle, Point after) : handle_(handle), after_(after) {}
 
-  Change catch_up() override {
+  Change advance(RecentCommits* /*recent*/) override {
     const LogPosition since = std::exchange(seen_, handle_.confirmed());
     if (!telltales_.empty() && are_unchanged(handle_.log().region(), telltales_, since))
       return {Change::Kind::none, number_of(seen_)};

@@ -13,7 +13,6 @@
 #include "ops/watch/watch.h"
 
 #include <algorithm>
-#include <deque>
 
 #include "api/state.h"
 #include "base/hooks.h"
@@ -31,85 +30,6 @@ using platform::Nanos;
 using txn::KeyRange;
 
 constexpr size_t few_pages = 256;  // for more, asking the index costs more than reading a flush's records
-
-struct Commit {
-  LogPosition begin;
-  LogPosition end;
-  CommitNumber number;                   // a batch's record has its last member's
-  std::optional<CommitNumber> previous;  // the last before this record, unless the reading began with it
-  std::vector<PageId> pages;
-};
-
-// The commits between two positions, oldest first. It reads ever longer stretches of the log, so a caller that is far
-// behind pays little for the first.
-class Commits {
- public:
-  Commits(const Log& log, LogPosition begin, LogPosition end) : log_(log) {
-    unless_lost([&] {
-      for (const Span& span : log.spans(begin, end)) unread_.push_back(span);
-    });
-  }
-
-  // Nullopt at the end, or once the log no longer says.
-  std::optional<Commit> next() {
-    while (read_.empty() && !unread_.empty() && !is_lost_) unless_lost([&] { read_stretch(); });
-    if (read_.empty() || is_lost_) return std::nullopt;
-    Commit commit = std::move(read_.front());
-    read_.pop_front();
-    return commit;
-  }
-
-  bool is_lost() const { return is_lost_; }
-
-  // Whether the first record begins at `begin`, or opens the generation that follows it. Call it before `next`.
-  bool leads_on_from(LogPosition begin) {
-    if (unread_.empty() || is_lost_) return false;
-    bool follows = true;
-    unless_lost([&] {
-      if (unread_.front().begin == begin) return read_stretch();
-      const std::optional<SegmentHeader> header = log_.header_of(generation_of(unread_.front().begin));
-      follows = header && header->opening.previous_end == begin;
-    });
-    return follows && !is_lost_;
-  }
-
- private:
-  void read_stretch() {
-    const Span stretch = log_.first_records(unread_.front(), stretch_bytes_);
-    stretch_bytes_ = std::min(4 * stretch_bytes_, uint32_t{1} << offset_bits);
-    unread_.front().begin = stretch.end;
-    if (stretch.end == unread_.front().end) unread_.pop_front();
-    log_.scan({&stretch, 1}, [&](ByteSpan record) {
-      const auto header = load<RecordHeader>(record.data());
-      const std::optional<CommitNumber> previous = std::exchange(last_number_, header.commit);
-      if (header.kind != RecordKind::commit) return;
-      // A rewrite's records, and the commits that it took back, are no steps of the history.
-      is_lost_ |= was_rewritten(log_.region(), header.position + 1) != Rewritten::no;
-      const std::optional<NodeTrailer> trailer = trailer_of(record);
-      if (trailer && trailer->node.settings.has(NodeSettings::is_local)) return;
-      std::vector<PageId>& pages =
-          read_.emplace_back(Commit{header.position, header.end(), header.commit, previous}).pages;
-      for_each_entry(record,
-                     [&](uint32_t /*offset*/, const EntryHeader& entry) { pages.push_back(entry.page()); });
-    });
-  }
-
-  // The first position may be one at which no record starts.
-  void unless_lost(const std::function<void()>& read) {
-    try {
-      if (caught(read, Errc::corrupt)) is_lost_ = true;
-    } catch (const Overtaken&) {
-      is_lost_ = true;
-    }
-  }
-
-  const Log& log_;
-  std::deque<Span> unread_;
-  std::deque<Commit> read_;
-  std::optional<CommitNumber> last_number_;
-  uint32_t stretch_bytes_ = 1024;
-  bool is_lost_ = false;
-};
 
 using VisitLeaf = std::function<void(PageId, KeyRange)>;
 
@@ -227,7 +147,7 @@ class CommitWatch final : public Watch {
  public:
   CommitWatch(Handle& handle, LogPosition after) : handle_(handle), seen_(after) {}
 
-  Change catch_up() override {
+  Change advance(RecentCommits* /*recent*/) override {
     const LogPosition since = std::exchange(seen_, handle_.confirmed());
     Commits commits(handle_.log(), since, seen_);
     if (const std::optional<Commit> first = commits.next())
@@ -245,9 +165,9 @@ class RowWatch final : public Watch {
   RowWatch(Handle& handle, Table table, Range keys, LogPosition after)
       : handle_(handle), table_(table), keys_(std::move(keys)), seen_(after) {}
 
-  Change catch_up() override {
+  Change advance(RecentCommits* recent) override {
     try {
-      if (const std::optional<Change> change = follow_log()) return *change;
+      if (const std::optional<Change> change = follow_log(recent)) return *change;
     } catch (const Error& error) {
       if (error.code() != Errc::snapshot_expired) throw;
     }
@@ -307,18 +227,30 @@ class RowWatch final : public Watch {
            !changes_a_branch(commit);
   }
 
-  std::optional<Change> follow_log() {
-    const LogPosition durable = handle_.confirmed();
+  // It passes over those that change no telltale.
+  std::optional<Commit> next_of(const RecentCommits& recent) {
+    const Commit* const next = recent.first_to_change(telltales_, seen_, recent.end());
+    const LogPosition passed = next != nullptr ? next->begin : recent.end();
+    if (recent.first_to_change(branches_, seen_, passed) != nullptr) branches_.clear();
+    return next != nullptr ? std::optional(*next) : std::nullopt;
+  }
+
+  std::optional<Change> follow_log(RecentCommits* recent) {
+    LogPosition durable = handle_.confirmed();
     const bool untouched = has_few_telltales() && are_unchanged(handle_.log().region(), telltales_, seen_);
     if (untouched) branches_.clear();
-    Commits commits(handle_.log(), untouched ? durable : seen_, durable);
-    std::optional<Commit> commit = commits.next();
+    const bool shares =
+        !untouched && recent != nullptr && !telltales_.empty() && recent->has_all_after(seen_);
+    if (shares) durable = std::max(seen_, recent->end());
+    Commits commits(handle_.log(), untouched || shares ? durable : seen_, durable);
+    const auto next = [&] { return shares ? next_of(*recent) : commits.next(); };
+    std::optional<Commit> commit = next();
     if (commits.is_lost()) return std::nullopt;
     if (telltales_.empty()) {
       if (!try_see_rows()) return std::nullopt;
       take_stock();
     }
-    for (; commit; commit = commits.next()) {
+    for (; commit; commit = next()) {
       const auto is_telltale = [&](PageId id) { return std::ranges::binary_search(telltales_, id); };
       if (std::ranges::any_of(commit->pages, is_telltale)) {
         if (!try_see_rows() || !after_->move_to(commit->end)) return std::nullopt;
@@ -401,7 +333,7 @@ Change wait(Database& database, const WatchStart& start, std::chrono::nanosecond
   const LogPosition after = position_for(database, from);
   txn::check_position(handle, after);
   const Deadline deadline(timeout.count(), &handle.options().interrupted);
-  if (after > handle.confirmed()) handle.lane()->committer().await_durable(after, handle.deadline());
+  if (after > handle.confirmed()) handle.brief_lane()->committer().await_durable(after, handle.deadline());
   const std::unique_ptr<Watch> watch = make_watch(handle, after);
   for (;;) {
     handle.files().check_is_current();
@@ -465,7 +397,7 @@ bool await_progress(Handle& handle, LogPosition seen, const Deadline& deadline) 
     if (ordered <= handle.durable() || platform::now() - start < abandoned_after / 2) continue;
     reached("watch.flushes_abandoned_commit");
     unrecorded("a short wait often runs out, and the log's file records its own failures", [&] {
-      handle.lane()->committer().await_flush(ordered, Deadline(deadline.nap(abandoned_after)));
+      handle.brief_lane()->committer().await_flush(ordered, Deadline(deadline.nap(abandoned_after)));
     });
   }
   return true;

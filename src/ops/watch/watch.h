@@ -5,6 +5,7 @@
 #include <span>
 
 #include "handle/handle.h"
+#include "ops/watch/commits.h"
 #include "wharf/operations.h"
 
 namespace wharf::ops {
@@ -20,7 +21,9 @@ class Watch {
   virtual void check_files(const Handle& handle) { handle.files().check_is_current(); }  // before each look
 
   // Accounts for the commits that are confirmed now. If none counts, the position says how far it has looked.
-  virtual Change catch_up() = 0;
+  Change catch_up() { return advance(nullptr); }
+  // The same, but it may go only as far as `recent` does, unless that is null.
+  virtual Change advance(RecentCommits* recent) = 0;
   // After that: pages of which any commit that counts will change one. Empty if there is no short list.
   virtual std::span<const PageId> telltales() const { return {}; }
   // Gives back its snapshots and lanes until it next needs them.
