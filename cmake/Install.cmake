@@ -25,9 +25,10 @@ file(RELATIVE_PATH includes_from_libraries ${CMAKE_INSTALL_FULL_LIBDIR} ${CMAKE_
 configure_file(cmake/wharf.pc.in wharf.pc @ONLY)
 install(FILES ${PROJECT_BINARY_DIR}/wharf.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig COMPONENT development)
 
-# In a folder that the loader does not search, so it never displaces the real library.
+# In a folder that the loader does not search, so it never displaces the real library. Programs that were linked with
+# LMDB's own build ask for plain liblmdb.so, so that name is no mere link for developers.
 if(TARGET wharf_lmdb)
-  install(TARGETS wharf_lmdb LIBRARY DESTINATION ${CMAKE_INSTALL_LIBDIR}/wharf/lmdb COMPONENT lmdb NAMELINK_SKIP)
+  install(TARGETS wharf_lmdb LIBRARY DESTINATION ${CMAKE_INSTALL_LIBDIR}/wharf/lmdb COMPONENT lmdb)
 endif()
 
 if(TARGET wharf_sqlite)

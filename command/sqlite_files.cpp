@@ -1,6 +1,8 @@
 // `import` and `export`: between a SQLite file and the table in which the extension keeps one.
 #include <sqlite3.h>
 
+#include <cstdlib>
+
 #include "commands.h"
 #include "sql_rows.h"
 #include "sqlite/stored_file.h"
@@ -129,6 +131,8 @@ Exit import_file(const Program& program, const std::string& name, bool as_rows) 
   if (!fs::exists(name))
     fail(Errc::not_found, name,
          "there is no such file; name the Wharf database first, and then the SQLite file");
+  // The environment may be the service's, whose preloaded extension would then refuse the source.
+  unsetenv("WHARF_SQLITE_STRICT");  // NOLINT(concurrency-mt-unsafe): no database is open yet
   if (as_rows) return import_rows(program, name);
   create_for_import(program.path(), name, [&] { Connection(name).begin_reading(); });
   Connection source(name);
@@ -162,6 +166,12 @@ void check_is_free(const std::string& name) {
   }
 }
 
+// Wharf keeps no journal mode in the file, and a program may have set its mode only once.
+void report_export(uint64_t size, const std::string& name) {
+  report_done(fmt::format("exported {} to {}; if its programs need WAL mode, set that on it again\n",
+                          size_text(static_cast<double>(size)), name));
+}
+
 Exit export_rows(const Program& program, Database& database, const std::string& name) {
   check_is_free(name);
   ExportFile output(name, database);
@@ -169,7 +179,7 @@ Exit export_rows(const Program& program, Database& database, const std::string& 
   const uint64_t size = fs::file_size(output.temporary_path());
   check_is_free(name);
   output.publish();
-  report_done(fmt::format("exported {} to {}\n", size_text(static_cast<double>(size)), name));
+  report_export(size, name);
   return success;
 }
 
@@ -196,7 +206,7 @@ Exit export_file(const Program& program, const std::string& name) {
   check_is_free(name);
   output.publish();
   bar.wipe();
-  report_done(fmt::format("exported {} to {}\n", size_text(static_cast<double>(stored.size())), name));
+  report_export(stored.size(), name);
   return success;
 }
 

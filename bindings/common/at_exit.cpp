@@ -30,6 +30,7 @@ ShardCounts callers;  // threads that are inside a call
 thread_local uint32_t call_depth = 0;
 
 std::atomic<size_t> open_databases;
+std::atomic<int> waits_for_disk;
 std::atomic<bool> is_exiting;
 bool was_forked_amid_call = false;
 pid_t owning_process = getpid();  // not a child of vfork or _Fork, which ran no fork handler
@@ -38,6 +39,7 @@ void forget_other_threads_calls() {
   if (call_depth != 0) --callers[own_shard()];
   for (ShardCount& count : callers) was_forked_amid_call |= count.exchange(0) != 0;
   callers[own_shard()].store(call_depth != 0 ? 1 : 0);
+  waits_for_disk = 0;
   is_exiting = false;
   owning_process = getpid();
 }
@@ -54,7 +56,9 @@ void warn(std::string_view line) {
 
 bool try_stop_other_threads() {
   is_exiting = true;
-  for (int naps = 0; naps < 1000; ++naps) {
+  constexpr int naps_max = 1000, naps_for_disk_max = 30'000;
+  for (int naps = 0, for_disk = 0; naps < naps_max && for_disk < naps_for_disk_max;
+       ++(waits_for_disk > 0 ? for_disk : naps)) {
     if (std::ranges::all_of(callers, [](const ShardCount& count) { return count == 0; })) return true;
     std::this_thread::sleep_for(1ms);
   }
@@ -105,6 +109,14 @@ CountedAsOpen::CountedAsOpen() noexcept {
 
 CountedAsOpen::~CountedAsOpen() {
   --open_databases;
+}
+
+WaitingForDisk::WaitingForDisk() noexcept {
+  ++waits_for_disk;
+}
+
+WaitingForDisk::~WaitingForDisk() {
+  --waits_for_disk;
 }
 
 // In a shared library each mention of a thread's variable is a call, so they are looked up once.

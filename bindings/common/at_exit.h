@@ -3,7 +3,7 @@
 //
 // This comes after the program's exit handlers and destructors, which may still use a database. Its other threads
 // may too, so each is stopped for good as it enters or leaves a call.
-// If one does not leave its call within a second, or exit() was
+// If one does not leave its call within a second, not counting waits for the disk, or exit() was
 // called from inside one, as by a signal handler, the files stay as after a kill.
 #pragma once
 
@@ -31,6 +31,15 @@ class CountedAsOpen {
   CountedAsOpen(const CountedAsOpen&) = delete;
   CountedAsOpen& operator=(const CountedAsOpen&) = delete;
   ~CountedAsOpen();
+};
+
+// While there is one, an exit waits for its call for as long as a commit waits for the disk.
+class WaitingForDisk {
+ public:
+  WaitingForDisk() noexcept;
+  WaitingForDisk(const WaitingForDisk&) = delete;
+  WaitingForDisk& operator=(const WaitingForDisk&) = delete;
+  ~WaitingForDisk();
 };
 
 // Marks the calling thread as inside a call of the program's, where pthread_cancel cannot end it. They nest.

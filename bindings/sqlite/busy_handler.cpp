@@ -29,14 +29,6 @@ std::chrono::nanoseconds BusyHandler::more_time() const {
   return time;
 }
 
-bool BusyHandler::sleeps_by_itself() const {
-  std::chrono::nanoseconds time{};
-  std::chrono::nanoseconds* const outer = std::exchange(skipped, &time);
-  const bool goes_on = function != nullptr && function(argument) != 0;
-  skipped = outer;
-  return goes_on && time == 0ns;
-}
-
 // A handler that has given up, or that sleeps by itself, grants less than `wait_min`.
 std::optional<std::chrono::nanoseconds> BusyHandler::charge(std::chrono::nanoseconds waited) const {
   std::chrono::nanoseconds taken{};

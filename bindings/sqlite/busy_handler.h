@@ -1,7 +1,7 @@
 // A connection's busy handler, as a source of time to wait in Wharf's line of writers.
 //
 // SQLite tells a VFS nothing of busy_timeout. But its handler sleeps through the VFS, so each sleep can be skipped, and
-// spent in the line instead. A program's own handler sleeps as it likes, and keeps its place meanwhile.
+// spent in the line instead. On a file that has pages, a program's own handler is called otherwise (programs_handler.h).
 #pragma once
 
 #include <chrono>
@@ -12,8 +12,6 @@ namespace wharf::sqlite {
 struct BusyHandler {
   // Calls it. Zero once it gives up.
   std::chrono::nanoseconds more_time() const;
-  // Calls it once. False if it gives up, or if it is SQLite's own, whose sleep is then skipped.
-  bool sleeps_by_itself() const;
   // Takes time that was spent in another wait off the busy timeout. Returns how much it took, or nothing once that is up.
   std::optional<std::chrono::nanoseconds> charge(std::chrono::nanoseconds waited) const;
   // For the VFS's xSleep. False if this thread is to sleep after all.

@@ -22,6 +22,14 @@ void note_call(sqlite3_file* file) {
   if (MainFile* const main = static_cast<File*>(file)->main) main->note_call();
 }
 
+int lock_with_handler(MainFile& main, const auto& try_lock) {
+  Tries tries;
+  for (tries.may_call_handler = true;; tries.may_call_handler = main.call_busy_handler()) {
+    const int code = guarded(SQLITE_IOERR_LOCK, [&] { return try_lock(tries); });
+    if (code != wants_busy_handler) return code;
+  }
+}
+
 constexpr sqlite3_io_methods main_methods{
     .iVersion = 1,
     .xClose =
@@ -54,8 +62,9 @@ constexpr sqlite3_io_methods main_methods{
     .xLock =
         [](sqlite3_file* file, int level) {
           MainFile& main = main_of(file);
-          return guarded(SQLITE_IOERR_LOCK,
-                         [&] { return main.wal() ? main.wal()->lock_file() : main.lock(level); });
+          return lock_with_handler(main, [&](Tries& tries) {
+            return main.wal() ? main.wal()->lock_file() : main.lock(level, tries);
+          });
         },
     .xUnlock =
         [](sqlite3_file* file, int level) {
@@ -64,6 +73,10 @@ constexpr sqlite3_io_methods main_methods{
     .xCheckReservedLock = [](sqlite3_file*, int* is_held) { return *is_held = 0, SQLITE_OK; },
     .xFileControl =
         [](sqlite3_file* file, int operation, void* argument) {
+          if (operation == SQLITE_FCNTL_PRAGMA)
+            return main_of(file).answer_pragma(static_cast<char**>(argument));
+          if (operation == control_making_whole && argument != nullptr)
+            return main_of(file).prepare_checkpoint(*static_cast<PreparedCheckpoint*>(argument));
           return guarded(SQLITE_IOERR, [&] { return main_of(file).control(operation, argument); });
         },
     .xSectorSize = [](sqlite3_file*) { return 512; },
@@ -82,7 +95,8 @@ constexpr sqlite3_io_methods main_methods_with_wal = [] {
                    [&] { return *out = wal_of(file).frames().index_region(region), SQLITE_OK; });
   };
   methods.xShmLock = [](sqlite3_file* file, int first, int count, int flags) {
-    return guarded(SQLITE_IOERR_LOCK, [&] { return wal_of(file).lock_index(first, count, flags); });
+    return lock_with_handler(
+        main_of(file), [&](Tries& tries) { return wal_of(file).lock_index(first, count, flags, tries); });
   };
   methods.xShmBarrier = [](sqlite3_file*) {};
   methods.xShmUnmap = [](sqlite3_file*, int) { return SQLITE_OK; };

@@ -30,6 +30,7 @@ struct Registry {
   Registry();
   std::mutex mutex;
   std::list<Handle::Entry> entries;
+  std::vector<Handle::Shared*> with_turn;  // and some that have had it lately
 };
 
 // It is never destroyed, since programs close connections as they exit.
@@ -39,8 +40,11 @@ Registry& registry() {
 }
 
 Registry::Registry() {
-  const auto unlock = [] { registry().mutex.unlock(); };
-  pthread_atfork([] { registry().mutex.lock(); }, unlock, unlock);
+  const auto in_child = [] {
+    registry().with_turn.clear();
+    registry().mutex.unlock();
+  };
+  pthread_atfork([] { registry().mutex.lock(); }, [] { registry().mutex.unlock(); }, in_child);
 }
 
 std::pair<uint64_t, uint64_t> file_at(const std::string& path) {
@@ -125,8 +129,11 @@ Handle::~Handle() {
   {
     const std::lock_guard lock(registry().mutex);
     last = entry_->shared->database;
+    const Handle* const holder = entry_->shared->holder;
+    if (holder == nullptr || holder == this) std::erase(registry().with_turn, entry_->shared.get());
     registry().entries.erase(entry_);
   }
+  const WaitingForDisk waiting;
   if (last) guarded(SQLITE_IOERR_CLOSE, [&] { return last->close(), SQLITE_OK; });
 }
 
@@ -173,33 +180,53 @@ void Handle::check_has_its_name() const {
 }
 
 // Only a last close may mark the file as whole, so this closes the handles and opens another. It keeps those that it could
-// not open again, as after the program has given up its rights.
+// not open again, as after the program has given up its rights. A cluster's member keeps its log anyway, and a primary that was
+// closed would have to hear from the other hosts again.
 bool Handle::try_make_whole() const {
   const auto is_whole = [&] {
     Database current = database();
     return is_whole_without_log(current);
   };
   if (is_empty() || is_whole()) return true;
+  if (presumed_role() != Role::lone) return false;
   const std::filesystem::path folder = std::filesystem::path(entry_->path).parent_path();
   if (file_at(entry_->path) != entry_->file || eaccess(entry_->path.c_str(), R_OK | W_OK) != 0 ||
       eaccess(folder.c_str(), W_OK | X_OK) != 0)
     return false;
   const std::vector<std::shared_ptr<Shared>> handles = open_handles_of(*entry_);
   if (database().attachments().size() > handles.size()) return false;
+  const WaitingForDisk waiting;
   for (const std::shared_ptr<Shared>& shared : handles) {
     if (std::optional<Database> closing = take_database(*shared)) closing->close();
   }
   return is_whole();
 }
 
-void Handle::note_turn() const {
+void Handle::note_turn(const sqlite3* connection) const {
+  const std::lock_guard lock(registry().mutex);
   entry_->shared->thread = std::this_thread::get_id();
+  entry_->shared->connection = connection;
   entry_->shared->holder = this;
+  if (std::ranges::count(registry().with_turn, entry_->shared.get()) == 0)
+    registry().with_turn.push_back(entry_->shared.get());
 }
 
+// It takes no mutex, for the sake of an exit.
 void Handle::note_end_of_turn() const {
   const Handle* expected = this;
   entry_->shared->holder.compare_exchange_strong(expected, nullptr);
+}
+
+std::vector<Database> Handle::turns_elsewhere(const sqlite3* connection) const {
+  std::vector<Database> found;
+  const std::lock_guard lock(registry().mutex);
+  std::erase_if(registry().with_turn, [](const Shared* shared) { return shared->holder == nullptr; });
+  for (const Shared* const shared : registry().with_turn) {
+    const bool is_ours =
+        shared->connection == connection || shared->thread.load() == std::this_thread::get_id();
+    if (shared != entry_->shared.get() && is_ours && shared->database) found.push_back(*shared->database);
+  }
+  return found;
 }
 
 bool Handle::this_thread_is_writing() const {

@@ -10,9 +10,12 @@
 #include <memory>
 #include <optional>
 #include <thread>
+#include <vector>
 
 #include "common/at_exit.h"
 #include "wharf/wharf.h"
+
+struct sqlite3;
 
 namespace wharf::sqlite {
 
@@ -33,14 +36,16 @@ class Handle {
   Role presumed_role() const;  // which never waits
   // Takes the words of SQLITE_FCNTL_PRAGMA. True if they are `PRAGMA wharf_role`, which it has then answered.
   bool answer_role(char** words) const;
-  // Makes the main file whole, if nobody else has it open and no other connection has a transaction.
+  // Makes the main file whole, if it is in no cluster, nobody else has it open and no other connection has a transaction.
   bool try_make_whole() const;
 
   // A hint, for all connections that share the handle: which thread began the transaction that has the turn.
-  void note_turn() const;
+  void note_turn(const sqlite3* connection) const;
   void note_end_of_turn() const;  // which another connection may have taken away
   bool this_process_is_writing() const { return entry_->shared->holder != nullptr; }
   bool this_thread_is_writing() const;
+  // The other databases whose turn this thread or that connection has.
+  std::vector<Database> turns_elsewhere(const sqlite3* connection) const;
 
   bool was_replaced() const;  // whether another file has its name by now
 
@@ -56,6 +61,7 @@ class Handle {
     std::atomic<bool> was_opened = false;
     std::atomic<const Handle*> holder = nullptr;
     std::atomic<std::thread::id> thread;
+    const sqlite3* connection = nullptr;  // only to compare. Guarded by the registry's mutex
   };
 
   struct Entry {

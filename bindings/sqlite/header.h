@@ -7,6 +7,7 @@
 
 namespace wharf::sqlite::header {
 
+inline constexpr std::string_view magic("SQLite format 3\0", 16);
 inline constexpr size_t bytes = 100;
 inline constexpr size_t page_size_at = 16;       // two bytes, in which 1 stands for 65,536
 inline constexpr size_t write_version_at = 18;   // one byte. The read version follows
@@ -20,9 +21,8 @@ inline constexpr char wal_version = 2;
 
 // False for ciphertext, even where a cipher leaves the first 16 or 32 bytes in the clear.
 inline bool is_readable(std::span<const char> header) {
-  using namespace std::string_view_literals;
   const std::string_view text(header.data(), bytes);
-  return text.starts_with("SQLite format 3\0"sv) && text.substr(reserved_bytes_at + 1, 3) == "\x40\x20\x20" &&
+  return text.starts_with(magic) && text.substr(reserved_bytes_at + 1, 3) == "\x40\x20\x20" &&
          text.substr(zeros_at, zero_bytes).find_first_not_of('\0') == std::string_view::npos;
 }
 

@@ -12,11 +12,13 @@
 
 #include "sqlite/busy_handler.h"
 #include "sqlite/caches.h"
+#include "sqlite/checkpoint.h"
 #include "sqlite/cluster_wait.h"
 #include "sqlite/forecast.h"
 #include "sqlite/handles.h"
 #include "sqlite/pager_modes.h"
 #include "sqlite/pragmas.h"
+#include "sqlite/programs_handler.h"
 #include "sqlite/rollback_locks.h"
 #include "sqlite/stored_file.h"
 #include "sqlite/super_journal.h"
@@ -38,9 +40,13 @@ class MainFile final : public WalFrames::Pages {
   int commit() override;
   void abandon_transaction() override;
   uint64_t size();
-  int lock(int level);
+  int lock(int level, Tries& tries);  // it may give wants_busy_handler
   int unlock(int level);
   int control(int operation, void* argument);
+  // These may call the program's busy handler, so they own nothing meanwhile, and throw nothing.
+  int answer_pragma(char** words);
+  int prepare_checkpoint(PreparedCheckpoint checkpoint);
+  bool call_busy_handler() const { return busy_handler_.function(busy_handler_.argument) != 0; }
   void note_call();
   void end_transaction();
   bool was_replaced() const { return handle_.was_replaced(); }
@@ -59,17 +65,22 @@ class MainFile final : public WalFrames::Pages {
   bool is_empty() const;
   bool wants_wal() const;
   void listen_if_idle();
-  int answer_pragma(char** words);
-  int begin();
-  int begin_for(Checkpoint checkpoint);
+  int begin(Tries& tries);
+  int begin_for(Checkpoint checkpoint, Tries& tries);
   Snapshot take_snapshot();
   void begin_reading();
   bool begin_reading_if_standby();
   const char* attached_name() const;
   bool is_query_only() const;
   JournalMode journal_mode() const;
+  bool has_programs_handler() const;
+  const BusyHandler& busy_timeout() const;
+  bool try_read_without_lock();
+  void take_flag_off();
   bool try_lock_as_reader(ClusterWait& wait);
-  bool try_take_turn(ClusterWait& wait);
+  enum class Turn { taken, none, after_handler };
+  Turn ask_for_turn(ClusterWait& wait, Tries& tries);
+  bool becomes_free_within(std::chrono::nanoseconds time) const;
   bool try_begin_writing(const std::function<std::chrono::nanoseconds()>& more_time);
   void seal_if_checked();
   int reserve();
@@ -102,7 +113,10 @@ class MainFile final : public WalFrames::Pages {
   // At most one of these is set.
   std::optional<Snapshot> snapshot_;
   std::optional<Transaction> writer_;
-  bool was_empty_ = false;  // as it was locked
+  bool is_flagged_ = false;  // that snapshot; see RollbackLocks
+  bool can_flag_ = true;
+  bool was_refused_ = false;  // a write, in this transaction
+  bool was_empty_ = false;    // as it was locked
   bool has_explained_busy_ = false;
   int level_ = SQLITE_LOCK_NONE;
   std::optional<std::chrono::steady_clock::time_point> guessed_at_;  // that this transaction will write

@@ -2,12 +2,12 @@
 
 #include <cstdint>
 #include <cstring>
-#include <memory>
 #include <string>
 #include <utility>
 
 #include "sqlite/files.h"
 #include "sqlite/pragmas.h"
+#include "sqlite/trial.h"
 #include "wharf/error.h"
 
 namespace wharf::sqlite {
@@ -25,8 +25,6 @@ namespace {
 constexpr uint8_t journal_delete = 0, journal_off = 2, journal_memory = 4, journal_wal = 5;
 constexpr uintptr_t pager_bytes_max = 4096;
 
-thread_local bool is_trying = false;
-
 bool was_built_with(const char* option) {
   return sqlite3_compileoption_used != nullptr && sqlite3_compileoption_used(option) != 0;
 }
@@ -38,30 +36,14 @@ PagerFlags* pager_of(const char* path) {
   return static_cast<PagerFlags*>(pager);
 }
 
-// What an automatic extension attaches to the trial inherits this. Being a copy, it shares no cache with the calling file.
-const sqlite3_vfs& vfs_of_trial() {
-  static sqlite3_vfs copy;
-  static std::once_flag once;
-  std::call_once(once, [] {
-    const sqlite3_vfs* const usual = sqlite3_vfs_find(nullptr);
-    copy = usual == sqlite3_vfs_find("wharf") ? *usual : *sqlite3_vfs_find("unix");
-    copy.zName = "wharf-trial";
-    sqlite3_vfs_register(&copy, 0);
-  });
-  return copy;
-}
-
 // Tries each flag on a database in memory. Every pager lies at the same distance before its file.
 bool flags_work(uintptr_t distance) {
   // The assertions of a debugging build know that a sealed file is not temporary.
   if (distance > pager_bytes_max || was_built_with("DEBUG")) return false;
-  sqlite3* opened = nullptr;
-  const int code =
-      sqlite3_open_v2(":memory:", &opened, SQLITE_OPEN_READWRITE | SQLITE_OPEN_PRIVATECACHE | SQLITE_OPEN_URI,
-                      vfs_of_trial().zName);
-  const std::unique_ptr<sqlite3, int (*)(sqlite3*)> trial(opened, sqlite3_close);
+  const Trial trial;
+  sqlite3* const opened = trial.get();
   char* file = nullptr;
-  if (code != SQLITE_OK ||
+  if (opened == nullptr ||
       sqlite3_file_control(opened, "main", SQLITE_FCNTL_FILE_POINTER, static_cast<void*>(&file)) != SQLITE_OK)
     return false;
   // The program's automatic extensions have set it up, and may have attached files.
@@ -71,7 +53,7 @@ bool flags_work(uintptr_t distance) {
   if (sqlite3_get_autocommit(opened) == 0) run("rollback");
   run("pragma main.journal_mode = memory");
   PagerFlags& flags = *reinterpret_cast<PagerFlags*>(file - distance);
-  if (flags.vfs != &vfs_of_trial() || flags.journal_mode != journal_memory || flags.is_temporary != 1 ||
+  if (flags.vfs != &Trial::vfs() || flags.journal_mode != journal_memory || flags.is_temporary != 1 ||
       flags.is_in_memory != 1 || flags.lock != SQLITE_LOCK_EXCLUSIVE || flags.has_counted_change != 1)
     return false;
   run("pragma main.journal_mode = off; pragma main.locking_mode = normal");
@@ -83,10 +65,6 @@ bool flags_work(uintptr_t distance) {
 }
 
 }  // namespace
-
-bool is_trying_flags() {
-  return is_trying;
-}
 
 // SQLite lists the newest statement first. A query of pragma_table_list runs the same one.
 Checkpoint checkpoint_that_locks(sqlite3* connection) {
@@ -125,13 +103,11 @@ void PagerModes::find_pagers_name(sqlite3* connection) {
 
 PagerFlags* PagerModes::trusted_flags() const {
   static std::atomic<bool> have_worked = false;
-  if (is_trying || pagers_name_ == nullptr) return nullptr;
+  if (is_in_trial() || pagers_name_ == nullptr) return nullptr;
   PagerFlags* const flags = pager_of(pagers_name_);
   if (!have_worked) {
-    is_trying = true;
     const bool work = flags_work(reinterpret_cast<uintptr_t>(sqlite3_database_file_object(pagers_name_)) -
                                  reinterpret_cast<uintptr_t>(flags));
-    is_trying = false;
     if (!work) return nullptr;
     have_worked = true;
   }
@@ -139,7 +115,7 @@ PagerFlags* PagerModes::trusted_flags() const {
 }
 
 bool PagerModes::try_watch() {
-  if (is_trying) return true;  // the program's automatic extensions may attach a file to the trial
+  if (is_in_trial()) return true;  // the program's automatic extensions may attach a file to the trial
   PagerFlags* const flags = trusted_flags();
   if (flags == nullptr) return false;
   const std::lock_guard lock(mutex_);

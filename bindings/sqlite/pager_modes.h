@@ -24,7 +24,6 @@ namespace wharf::sqlite {
 
 struct PagerFlags;
 
-bool is_trying_flags();  // on this thread, which opens a connection for that
 enum class Checkpoint { none, call, pragma };
 Checkpoint checkpoint_that_locks(sqlite3* connection);
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cstring>
 #include <initializer_list>
-#include <memory>
 
 #include "sqlite/checkpoint.h"
 #include "sqlite/files.h"
@@ -26,20 +25,13 @@ bool is_one_of(const char* text, std::initializer_list<const char*> words) {
   return std::ranges::any_of(words, [&](const char* word) { return is_word(text, word); });
 }
 
-// Opening a blob begins a transaction, and does not show in the program's traces.
-int read_once(sqlite3* connection, const char* schema) {
-  sqlite3_blob* blob = nullptr;
-  const int code = sqlite3_blob_open(connection, schema, "sqlite_master", "sql", 0, 0, &blob);
-  sqlite3_blob_close(blob);
-  return code == SQLITE_ERROR ? SQLITE_OK : code;  // there is no such row
-}
-
 int run_pragma(sqlite3* connection, const char* schema, const char* text) {
-  const std::unique_ptr<char, void (*)(void*)> pragma(schema != nullptr
-                                                          ? sqlite3_mprintf(R"(pragma "%w".%s)", schema, text)
-                                                          : sqlite3_mprintf("pragma %s", text),
-                                                      sqlite3_free);
-  return pragma ? sqlite3_exec(connection, pragma.get(), nullptr, nullptr, nullptr) : SQLITE_NOMEM;
+  char* const pragma = schema != nullptr ? sqlite3_mprintf(R"(pragma "%w".%s)", schema, text)
+                                         : sqlite3_mprintf("pragma %s", text);
+  const int code =
+      pragma != nullptr ? sqlite3_exec(connection, pragma, nullptr, nullptr, nullptr) : SQLITE_NOMEM;
+  sqlite3_free(pragma);
+  return code;
 }
 
 // A file enters that mode as a transaction begins, and a checkpoint may come before the program's next. An empty file cannot,
@@ -57,23 +49,42 @@ int enter_wal(sqlite3* connection, const char* schema) {
   return read_once(connection, schema);
 }
 
+int enter_wal_in_all(sqlite3* connection, const char* only) {
+  if (only != nullptr) return enter_wal(connection, only);
+  for (int index = 0; const char* const name = sqlite3_db_name(connection, index); ++index) {
+    if (const int code = enter_wal(connection, name)) return code;
+  }
+  return SQLITE_OK;
+}
+
+int refuse(int code, char** words, const char* reason) {
+  if (code == SQLITE_BUSY) words[0] = sqlite3_mprintf("database is locked: %s", reason);
+  return code;
+}
+
 }  // namespace
 
 // SQLite takes the first mode that the value abbreviates, and any other value for a question.
-int Pragmas::set_journal_mode(sqlite3* connection, const char* schema, const char* value) {
+int Pragmas::set_journal_mode(sqlite3* connection, const char* schema, char** words) {
   for (const char* const mode : {"delete", "persist", "off", "truncate", "memory", "wal"}) {
-    if (!abbreviates(value, mode)) continue;
+    if (!abbreviates(words[2], mode)) continue;
+    const bool is_wal = is_word(mode, "wal");
+    if (const int code = is_wal ? SQLITE_OK
+                                : control_files(connection, schema, control_leaving_wal, nullptr,
+                                                sqlite3_db_name, sqlite3_file_control))
+      return refuse(code, words, "another connection has it open in WAL mode");
     if (is_word(mode, "off")) {  // SQLite will not hear of it, and any of the files may have a WAL
       if (const int code = run_pragma(connection, schema, "journal_mode = delete")) return code;
     }
-    journal_mode_ = is_word(mode, "wal") ? JournalMode::wal : JournalMode::rollback;
+    const JournalMode before = journal_mode_.exchange(is_wal ? JournalMode::wal : JournalMode::rollback);
+    if (const int code = is_wal && sqlite3_get_autocommit(connection) != 0
+                             ? enter_wal_in_all(connection, schema)
+                             : SQLITE_OK) {
+      journal_mode_ = before;
+      return code;
+    }
     // Programs ask for these two by habit, and some check the answer. Savepoints need the journal that OFF would drop.
     pretended_journal_mode_ = is_one_of(mode, {"wal", "off"}) ? mode : nullptr;
-    if (!is_word(mode, "wal") || sqlite3_get_autocommit(connection) == 0) break;
-    if (schema != nullptr) return enter_wal(connection, schema);
-    for (int index = 0; const char* const name = sqlite3_db_name(connection, index); ++index) {
-      if (const int code = enter_wal(connection, name)) return code;
-    }
     break;
   }
   return SQLITE_OK;
@@ -91,7 +102,7 @@ int Pragmas::answer(sqlite3* connection, char** words, const char* schema) {
   const char* const value = words[2];
   const char* answer = nullptr;
   if (is_word(name, "journal_mode")) {
-    if (const int code = value != nullptr ? set_journal_mode(connection, schema, value) : SQLITE_OK)
+    if (const int code = value != nullptr ? set_journal_mode(connection, schema, words) : SQLITE_OK)
       return code;
     answer = pretended_journal_mode_;
   } else if (is_word(name, "locking_mode") && is_word(value, "exclusive")) {
@@ -102,19 +113,14 @@ int Pragmas::answer(sqlite3* connection, char** words, const char* schema) {
       return code;
     answer = "";  // our answers are text, and many languages take "0" for true
   } else if (is_word(name, "wal_checkpoint")) {
-    may_have_waiting_checkpoint_ = true;
-    const int code = make_files_whole(connection, schema, sqlite3_db_name, sqlite3_file_control);
-    // Our answers have one column, so a program could take "busy" for success. But a passive checkpoint promises nothing.
-    if (code == SQLITE_BUSY && !is_one_of(value, {"full", "restart", "truncate"})) {
-      answer = "1";
-    } else if (code != SQLITE_OK) {
-      if (code == SQLITE_BUSY)
-        words[0] =
-            sqlite3_mprintf("%s",
-                            "database is locked: its file needs its log while others use it, or while it has "
-                            "an archive or standbys; to copy it, use VACUUM INTO or `wharf backup`");
-      return code;
-    }
+    // Our answers have one column, which a program could take for success. So "busy" is SQLite's own row, or an error.
+    PreparedCheckpoint checkpoint{.is_passive = !is_one_of(value, {"full", "restart", "truncate"})};
+    if (const int code = control_files(connection, schema, control_making_whole, &checkpoint, sqlite3_db_name,
+                                       sqlite3_file_control))
+      return refuse(
+          code, words,
+          "its file needs its log while others use it, or while it has an archive or standbys; to copy "
+          "it, use VACUUM INTO or `wharf backup`");
   } else if (is_word(name, "wharf_version")) {
     answer = WHARF_VERSION;
   } else if (is_word(name, "query_only") && value != nullptr) {
@@ -144,6 +150,14 @@ void Pragmas::expire_waiting_checkpoint(sqlite3* connection) {
   sqlite3_db_config(connection, SQLITE_DBCONFIG_TRIGGER_EQP, -1, &before);
   for (const int value : {1 - before, before})
     sqlite3_db_config(connection, SQLITE_DBCONFIG_TRIGGER_EQP, value, nullptr);
+}
+
+// Opening a blob begins a transaction, and does not show in the program's traces.
+int read_once(sqlite3* connection, const char* schema) {
+  sqlite3_blob* blob = nullptr;
+  const int code = sqlite3_blob_open(connection, schema, "sqlite_master", "sql", 0, 0, &blob);
+  sqlite3_blob_close(blob);
+  return code == SQLITE_ERROR ? SQLITE_OK : code;  // there is no such row
 }
 
 size_t automatic_checkpoint_frames(sqlite3* connection) {

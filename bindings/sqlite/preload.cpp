@@ -5,13 +5,15 @@
 // prepares its SQLite. No VFS hears of SQLite's two calls for a checkpoint, so those are replaced too.
 #define SQLITE_CORE  // the names are the functions themselves here
 #include <dlfcn.h>
+#include <gnu/libc-version.h>
+#include <link.h>
 
 #include <atomic>
 #include <cstdio>
 #include <cstring>
 
 #include "sqlite/checkpoint.h"
-#include "sqlite/pager_modes.h"
+#include "sqlite/trial.h"
 #include "sqlite/vfs.h"
 
 extern const sqlite3_api_routines* sqlite3_api;  // which lies in the SQLite that we serve
@@ -32,15 +34,37 @@ class Library {
     if (handle_ != nullptr) dlclose(handle_);
   }
 
+  // Another copy of this library may come next. It would not find the SQLite behind our caller.
   void* find(const char* name) const {
-    void* found = dlsym(RTLD_NEXT, name);
-    if (found == nullptr && handle_ != nullptr) found = dlsym(handle_, name);
-    return found;
+    void* const next = find_next(name);
+    if (next == nullptr || Library(next).find_own("sqlite3_wharf_init") == nullptr) return next;
+    return Library(find_next("sqlite3_libversion")).find_own(name);
   }
 
  private:
+  void* find_own(const char* name) const { return handle_ != nullptr ? dlsym(handle_, name) : nullptr; }
+  void* find_next(const char* name) const {
+    void* const found = dlsym(RTLD_NEXT, name);
+    return found != nullptr ? found : find_own(name);
+  }
+
   void* handle_ = nullptr;
 };
+
+const link_map* map_of(const void* address) {
+  Dl_info found{};
+  void* map = nullptr;
+  dladdr1(address, &found, &map, RTLD_DL_LINKMAP);
+  return static_cast<const link_map*>(map);
+}
+
+// Only then does it come before the C library. SQLite loads an extension globally, so later modules are bound to that too.
+bool is_preloaded() {
+  const link_map* const own = map_of(reinterpret_cast<const void*>(map_of));
+  const link_map* map = map_of(reinterpret_cast<const void*>(gnu_get_libc_version));
+  while (map != nullptr && map != own) map = map->l_prev;
+  return map != nullptr;
+}
 
 int register_as_default(sqlite3* connection, char** message, const sqlite3_api_routines* api) {
   if (api == nullptr) {
@@ -66,11 +90,13 @@ int register_as_default(sqlite3* connection, char** message, const sqlite3_api_r
 // SQLite gives out its table of functions only as it opens a connection. If that fails, so will the program's own open,
 // for the same reason.
 void prepare(const auto& find) {
+  if (!is_preloaded()) return;
   auto* const find_vfs = reinterpret_cast<decltype(sqlite3_vfs_find)*>(find("sqlite3_vfs_find"));
   auto* const extend =
       reinterpret_cast<int (*)(decltype(register_as_default))>(find("sqlite3_auto_extension"));
   auto* const open = reinterpret_cast<decltype(sqlite3_open)*>(find("sqlite3_open"));
   auto* const close = reinterpret_cast<decltype(sqlite3_close)*>(find("sqlite3_close"));
+  if (find_vfs == nullptr || extend == nullptr || open == nullptr || close == nullptr) return;
   const sqlite3_vfs* const usual = find_vfs(nullptr);
   if (usual == nullptr || std::strcmp(usual->zName, "unix") != 0) return;
   extend(register_as_default);
@@ -82,7 +108,7 @@ void prepare(const auto& find) {
 template <class Name, class... Rest>
 int open_for(const void* return_address, const char* function, Name path, sqlite3** connection,
              Rest... rest) {
-  const Library caller(is_trying_flags() ? sqlite3_api : return_address);
+  const Library caller(is_in_trial() ? sqlite3_api : return_address);
   auto* const real = reinterpret_cast<int (*)(Name, sqlite3**, Rest...)>(caller.find(function));
   if (real == nullptr) {
     std::fprintf(stderr, "wharf: cannot find the SQLite behind %s; load wharf.so as an extension\n",
@@ -90,7 +116,7 @@ int open_for(const void* return_address, const char* function, Name path, sqlite
     *connection = nullptr;
     return SQLITE_CANTOPEN;
   }
-  if (!is_trying_flags()) prepare([&](const char* name) { return caller.find(name); });
+  if (!is_in_trial()) prepare([&](const char* name) { return caller.find(name); });
   return real(path, connection, rest...);
 }
 

@@ -21,6 +21,7 @@ namespace {
 using Control = int (*)(int, int, ...);
 
 constexpr off_t pending_byte = 0x40000000;  // https://sqlite.org/fileformat.html#the_lock_byte_page
+constexpr off_t first_shared_byte = pending_byte + 2, shared_bytes = 510;  // all that unix-excl locks
 
 // They are found early, since dlsym is not safe in a signal handler. They are null while other libraries start.
 const auto next_fcntl = reinterpret_cast<Control>(dlsym(RTLD_NEXT, "fcntl"));
@@ -29,7 +30,8 @@ const auto next_fcntl64 = reinterpret_cast<Control>(dlsym(RTLD_NEXT, "fcntl64"))
 bool is_sqlites_first_lock(int command, const void* argument) {
   const auto* const lock = static_cast<const struct flock*>(argument);
   return (command == F_SETLK || command == F_SETLKW) && lock != nullptr && lock->l_type != F_UNLCK &&
-         lock->l_start == pending_byte && lock->l_len == 1;
+         ((lock->l_start == pending_byte && lock->l_len == 1) ||
+          (lock->l_start == first_shared_byte && lock->l_len == shared_bytes));
 }
 
 int control(Control next, int descriptor, int command, void* argument) {

@@ -16,7 +16,7 @@ namespace {
 
 // Far from SQLite's own bytes and the engine's. In this order, each role's rivals are one range.
 constexpr off_t first_byte = off_t{1} << 50;
-enum Byte { reader, strict_reader, strict_writer, writer, announcement };
+enum Byte { reader, strict_reader, strict_writer, writer, announcement, in_wal };
 
 constexpr std::chrono::milliseconds look_lasts{1};
 
@@ -54,7 +54,8 @@ struct flock range_of(short type, int first, int last) {
 
 }  // namespace
 
-RollbackLocks::RollbackLocks(std::string path) : path_(std::move(path)) {
+RollbackLocks::RollbackLocks(std::string path, bool read_only)
+    : path_(std::move(path)), read_only_(read_only) {
   const std::lock_guard lock(descriptors().mutex);
   descriptors().all.insert(&descriptor_);
 }
@@ -68,7 +69,8 @@ RollbackLocks::~RollbackLocks() {
 
 void RollbackLocks::open() {
   if (descriptor_ >= 0) return;
-  has_announced_ = false;
+  is_in_wal_ = has_announced_ = has_outlasted_flags_ = false;
+  only_looks_ = read_only_ && eaccess(path_.c_str(), W_OK) != 0;
   const std::lock_guard lock(descriptors().mutex);
   descriptor_ = ::open(path_.c_str(), O_RDONLY | O_CLOEXEC);
   if (descriptor_ < 0) fail_to_lock(path_);
@@ -76,6 +78,7 @@ void RollbackLocks::open() {
 
 bool RollbackLocks::try_hold(int byte) {
   open();
+  if (only_looks_) return true;
   struct flock range = range_of(F_RDLCK, byte, byte);
   if (fcntl(descriptor_, F_OFD_SETLK, &range) == 0) return true;
   if (errno != EAGAIN && errno != EACCES) fail_to_lock(path_);
@@ -93,8 +96,28 @@ bool RollbackLocks::try_take(int own, int first_rival, int last_rival) {
   return try_hold(own) && !is_held_by_another(first_rival, last_rival);
 }
 
-void RollbackLocks::announce(JournalMode mode) {
-  if (mode != JournalMode::rollback) return;
+bool RollbackLocks::try_announce(JournalMode mode) {
+  if (mode != JournalMode::wal) {
+    leave_wal();
+    if (mode == JournalMode::rollback && !read_only_) announce_rollback_mode();
+    return true;
+  }
+  open();
+  if (!is_in_wal_)
+    is_in_wal_ =
+        (!is_held_by_another(strict_reader, strict_writer) || is_another_in_wal()) && try_hold(in_wal);
+  return is_in_wal_;
+}
+
+void RollbackLocks::leave_wal() {
+  if (std::exchange(is_in_wal_, false)) release(in_wal, in_wal);
+}
+
+bool RollbackLocks::is_another_in_wal() {
+  return is_held_by_another(in_wal, in_wal);
+}
+
+void RollbackLocks::announce_rollback_mode() {
   open();
   if (has_announced_) return;
   if (!try_hold(announcement)) fail_to_lock(path_);
@@ -110,9 +133,8 @@ bool RollbackLocks::may_have_rollback_writer() {
   return saw_announcement_;
 }
 
-bool RollbackLocks::try_read(JournalMode mode, bool stands_alone) {
+bool RollbackLocks::try_read(JournalMode mode) {
   if (mode == JournalMode::wal) return true;
-  if (mode == JournalMode::unset && stands_alone && !may_have_rollback_writer()) return true;
   is_reading_ = true;
   const bool is_admitted = mode == JournalMode::rollback ? try_take(strict_reader, strict_writer, writer)
                                                          : try_take(reader, strict_writer, strict_writer);
@@ -120,12 +142,19 @@ bool RollbackLocks::try_read(JournalMode mode, bool stands_alone) {
   return is_admitted;
 }
 
-bool RollbackLocks::try_write(JournalMode mode) {
+void RollbackLocks::replace_flag() {
+  is_reading_ = true;
+  if (!try_hold(reader)) fail_to_lock(path_);
+}
+
+// Flags come before locks, since a reader may be replacing one with the other.
+bool RollbackLocks::try_write(JournalMode mode, const std::function<bool()>& has_flagged_reader) {
   if (mode == JournalMode::wal) return true;
-  announce(mode);
   is_writing_ = true;
-  return mode == JournalMode::rollback ? try_take(strict_writer, reader, strict_reader)
-                                       : try_take(writer, strict_reader, strict_reader);
+  if (mode == JournalMode::unset) return try_take(writer, strict_reader, strict_reader);
+  announce_rollback_mode();
+  has_outlasted_flags_ = has_outlasted_flags_ || !has_flagged_reader();
+  return try_take(strict_writer, reader, strict_reader) && has_outlasted_flags_;
 }
 
 // It fails only in a forked child, which has no lock.

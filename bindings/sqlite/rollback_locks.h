@@ -6,17 +6,20 @@
 //     no mode                                  beside     excluded
 //     a rollback mode                          excluded   excluded
 //
-// A connection that asked for WAL takes no part, since on SQLite it would have switched the whole file to that mode.
+// As on SQLite, nobody enters WAL mode while such a lock is held, and nobody sets a rollback mode while another connection is in
+// WAL mode. So a connection in that mode need take no other part.
 //
 // Each of the four roles has a byte of the main file. A connection takes a shared lock on its own, and then looks for its
-// rivals', so of two who come together at least one sees the other. That needs no write access.
+// rivals', so of two who come together at least one sees the other. A user who may not write the file only looks, since no commit
+// may wait for one.
 //
-// The kernel takes one file's locks one at a time, which would slow a crowd of readers fifty-fold. So a query that stands alone and
-// has set no mode takes none unless a connection with a rollback mode has announced itself. It trusts each look for a
-// millisecond, and such a connection waits that long before it goes on.
+// The kernel takes one file's locks one at a time, which would slow a crowd of readers fifty-fold. So a reader that has set no mode
+// only flags its snapshot, unless it then finds that a connection with a rollback mode has announced itself. It trusts each look
+// for a millisecond. Such a connection waits that long after its announcement, and so sees the flag of each reader that missed it.
 #pragma once
 
 #include <chrono>
+#include <functional>
 #include <string>
 
 namespace wharf::sqlite {
@@ -26,16 +29,22 @@ enum class JournalMode { unset, rollback, wal };
 // One connection's.
 class RollbackLocks {
  public:
-  explicit RollbackLocks(std::string path);
+  RollbackLocks(std::string path, bool read_only);
   RollbackLocks(const RollbackLocks&) = delete;
   RollbackLocks& operator=(const RollbackLocks&) = delete;
   ~RollbackLocks();
 
-  void open();                      // early, since the file may be renamed
-  void announce(JournalMode mode);  // try_write does it too, but would then sleep with the turn
-  bool try_read(JournalMode mode, bool stands_alone);
+  void open();  // early, since the file may be renamed
+  // Comes before a transaction's locks. False if it may not enter WAL mode yet.
+  bool try_announce(JournalMode mode);
+  void leave_wal();
+  bool is_another_in_wal();
+
+  bool may_have_rollback_writer();
+  bool try_read(JournalMode mode);
+  void replace_flag();  // with a lock, for a reader that was admitted by its flag
   // Even if it fails, it keeps new readers out, as SQLite's pending lock does.
-  bool try_write(JournalMode mode);
+  bool try_write(JournalMode mode, const std::function<bool()>& has_flagged_reader);
   void end_writing();
   void end();
 
@@ -43,12 +52,17 @@ class RollbackLocks {
   bool is_held_by_another(int first, int last);
   bool try_hold(int byte);
   bool try_take(int own, int first_rival, int last_rival);
-  bool may_have_rollback_writer();
+  void announce_rollback_mode();
   void release(int first, int last) const;
 
   std::string path_;
   int descriptor_ = -1;
-  bool has_announced_ = false;  // through that descriptor
+  bool read_only_;
+  // These go with that descriptor.
+  bool only_looks_ = false;
+  bool is_in_wal_ = false;
+  bool has_announced_ = false;
+  bool has_outlasted_flags_ = false;
   std::chrono::steady_clock::time_point trusts_look_until_;
   bool saw_announcement_ = false;
   bool is_reading_ = false;

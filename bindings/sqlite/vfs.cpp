@@ -5,6 +5,7 @@
 
 #include <array>
 #include <cstddef>
+#include <cstdio>
 #include <mutex>
 #include <vector>
 
@@ -13,6 +14,7 @@
 #include "sqlite/errors.h"
 #include "sqlite/files.h"
 #include "sqlite/handles.h"
+#include "sqlite/header.h"
 #include "sqlite/strict.h"
 #include "wharf/files.h"
 
@@ -22,6 +24,7 @@ namespace wharf::sqlite {
 namespace {
 
 constexpr int sqlite_version_min = 3'039'000;  // for sqlite3_db_name
+constexpr uint64_t searched_bytes_max = 256 << 10;
 
 sqlite3_vfs* system_vfs;
 sqlite3_vfs wharf_vfs;
@@ -32,6 +35,22 @@ int create_empty(const char* path, sqlite3_file* file, int flags) {
   if (file->pMethods != nullptr) file->pMethods->xClose(file);
   file->pMethods = nullptr;
   return code;
+}
+
+// Returns the file's size. It reads through SQLite, since closing a descriptor of our own would drop the locks of this process's
+// connections.
+std::optional<uint64_t> read_start(const std::string& path, std::span<char> start) {
+  if (access(path.c_str(), R_OK) != 0) return std::nullopt;
+  const std::string name = path + '\0';  // SQLite's end with two zeros
+  std::vector<std::max_align_t> room(system_vfs->szOsFile / sizeof(std::max_align_t) + 1);
+  auto* const file = reinterpret_cast<sqlite3_file*>(room.data());
+  sqlite3_int64 size = 0;
+  int code =
+      system_vfs->xOpen(system_vfs, name.c_str(), file, SQLITE_OPEN_MAIN_DB | SQLITE_OPEN_READONLY, nullptr);
+  if (code == SQLITE_OK) code = file->pMethods->xFileSize(file, &size);
+  if (code == SQLITE_OK) code = file->pMethods->xRead(file, start.data(), static_cast<int>(start.size()), 0);
+  if (file->pMethods != nullptr) file->pMethods->xClose(file);
+  return code == SQLITE_OK || code == SQLITE_IOERR_SHORT_READ ? std::optional<uint64_t>(size) : std::nullopt;
 }
 
 // As the default VFS it meets every database of the program and its libraries, so it leaves SQLite's files to SQLite.
@@ -84,8 +103,25 @@ int full_pathname(sqlite3_vfs* /*vfs*/, const char* path, int room, char* out) {
   });
 }
 
+// These two take no lock by which preload_locks.cpp could know them.
+void forbid_lockless_vfs() {
+  for (const char* const name : {"unix-dotfile", "unix-none"}) {
+    sqlite3_vfs* const vfs = sqlite3_vfs_find(name);
+    if (vfs == nullptr) continue;
+    vfs->xOpen = [](sqlite3_vfs* self, const char* path, sqlite3_file* file, int flags, int* granted) {
+      if (path == nullptr || (flags & SQLITE_OPEN_MAIN_DB) == 0 || !is_strict())
+        return system_vfs->xOpen(self, path, file, flags, granted);
+      std::fprintf(stderr, "wharf: %s: is being opened by the VFS %s, which WHARF_SQLITE_STRICT forbids\n",
+                   path, self->zName);
+      file->pMethods = nullptr;
+      return SQLITE_PERM;
+    };
+  }
+}
+
 void make_vfs() {
   system_vfs = sqlite3_vfs_find("unix");
+  if (is_strict()) forbid_lockless_vfs();
   wharf_vfs = *system_vfs;
   wharf_vfs.zName = "wharf";
   wharf_vfs.szOsFile = std::max<int>(system_vfs->szOsFile, sizeof(File));
@@ -105,6 +141,11 @@ int install(char** message, const sqlite3_api_routines* api, bool as_default) {
   if (api->libversion_number() < sqlite_version_min) {
     *message = api->mprintf("wharf needs SQLite 3.39 or later, and this is %s", api->libversion());
     return SQLITE_ERROR;
+  }
+  // Another copy of this library serves it already. Two would not know of each other's connections.
+  if (sqlite3_vfs* const other = api->vfs_find("wharf"); other != nullptr && other != &wharf_vfs) {
+    const int code = as_default ? api->vfs_register(other, 1) : SQLITE_OK;
+    return code == SQLITE_OK ? SQLITE_OK_LOAD_PERMANENTLY : code;
   }
   if (serves_another_sqlite(api)) {
     *message = api->mprintf(
@@ -134,20 +175,15 @@ int prepare_to_open(const char* path, sqlite3_file* file, int& flags) {
   return SQLITE_OK;
 }
 
-// It reads through SQLite, since closing a descriptor of our own would drop the locks of this process's connections.
 bool may_be_sqlite_file(const std::string& path) {
-  if (access(path.c_str(), R_OK) != 0) return false;
-  const std::string name = path + '\0';  // SQLite's end with two zeros
-  std::vector<std::max_align_t> room(system_vfs->szOsFile / sizeof(std::max_align_t) + 1);
-  auto* const file = reinterpret_cast<sqlite3_file*>(room.data());
-  sqlite3_int64 size = 0;
   std::array<char, 16> start{};
-  int code =
-      system_vfs->xOpen(system_vfs, name.c_str(), file, SQLITE_OPEN_MAIN_DB | SQLITE_OPEN_READONLY, nullptr);
-  if (code == SQLITE_OK) code = file->pMethods->xFileSize(file, &size);
-  if (code == SQLITE_OK) code = file->pMethods->xRead(file, start.data(), start.size(), 0);
-  if (file->pMethods != nullptr) file->pMethods->xClose(file);
-  return (code == SQLITE_OK || code == SQLITE_IOERR_SHORT_READ) && !may_be_database(size, start);
+  const std::optional<uint64_t> size = read_start(path, start);
+  if (!size || may_be_database(*size, start)) return false;
+  if (Bytes(start.data(), start.size()) == header::magic) return true;
+  std::string pages(std::min(*size, searched_bytes_max), '\0');
+  if (read_start(path, pages) && may_have_lost_header(path, pages))
+    throw Error(Errc::corrupt, path + ": has lost its header; run `wharf salvage`, or restore a backup");
+  return true;
 }
 
 bool is_wharf_vfs(const sqlite3_vfs* vfs) {

@@ -13,14 +13,14 @@ constexpr int write_lock = 0, checkpoint_lock = 1, first_read_lock = 3;
 WalMode::WalMode(MainFile& file) : file_(file), frames_(file) {}
 
 // The other locks keep connections to one index apart, and this index has one.
-int WalMode::lock_index(int first, int count, int flags) {
+int WalMode::lock_index(int first, int count, int flags, Tries& tries) {
   const bool locks = (flags & SQLITE_SHM_LOCK) != 0;
   if ((flags & SQLITE_SHM_SHARED) != 0 && first >= first_read_lock && state_ != State::writes)
-    return locks ? begin_reading() : end_reading();
+    return locks ? begin_reading(tries) : end_reading();
   if (first == write_lock && locks && state_ == State::reads) {
     if (file_.was_replaced()) return SQLITE_READONLY_DBMOVED;  // SQLite asks only in the other modes
     // This may be BEGIN EXCLUSIVE, and the commit will ask for no lock.
-    const int code = file_.lock(SQLITE_LOCK_EXCLUSIVE);
+    const int code = file_.lock(SQLITE_LOCK_EXCLUSIVE, tries);
     if (code == SQLITE_OK)
       state_ = State::writes;
     else
@@ -45,8 +45,8 @@ int WalMode::checkpoint() {
   return threshold != 0 && frames >= threshold ? SQLITE_BUSY : file_.make_whole();
 }
 
-int WalMode::begin_reading() {
-  const int code = guarded(SQLITE_IOERR_LOCK, [&] { return file_.lock(SQLITE_LOCK_SHARED); });
+int WalMode::begin_reading(Tries& tries) {
+  const int code = guarded(SQLITE_IOERR_LOCK, [&] { return file_.lock(SQLITE_LOCK_SHARED, tries); });
   // After a plain SQLITE_BUSY, SQLite would try for ten seconds, whatever the busy handler says.
   if (code != SQLITE_OK) return code == SQLITE_BUSY ? SQLITE_BUSY_RECOVERY : code;
   if (state_ == State::begins_again || file_.may_keep_cached_pages()) {

@@ -9,18 +9,19 @@
 namespace wharf::sqlite {
 
 class MainFile;
+class Tries;
 
 class WalMode {
  public:
   explicit WalMode(MainFile& file);
 
   WalFrames& frames() { return frames_; }
-  int lock_index(int first, int count, int flags);  // for xShmLock
-  int lock_file() const;                            // for xLock
+  int lock_index(int first, int count, int flags, Tries& tries);  // for xShmLock
+  int lock_file() const;                                          // for xLock
 
  private:
   int checkpoint();
-  int begin_reading();
+  int begin_reading(Tries& tries);
   int end_reading();
   int end_writing();
 

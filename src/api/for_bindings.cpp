@@ -51,6 +51,35 @@ bool has_exclusive_transaction(Database& database) {
   return ExclusiveGate::holder(Database::State::engine_behind(database).handle().log().region()).has_value();
 }
 
+uint32_t exclusive_transactions_begun(Database& database) {
+  return Database::State::engine_behind(database).handle().log().region()->gate.takings.load();
+}
+
+void give_up_tentative_transaction(Database& database) {
+  ExclusiveGate::evict_own_tentative(Database::State::engine_behind(database).handle().log().region());
+}
+
+bool set_flag(const Snapshot& snapshot, bool is_flagged) {
+  const std::shared_ptr<Snapshot::State>& state = Snapshot::State::behind(snapshot);
+  if (!state || !state->open || state->engine->inherited()) return false;
+  const Handle& handle = state->engine->handle();
+  if (handle.files().lookout() != nullptr) return false;
+  const Region& region = handle.log().region();
+  Slot& slot = region->slots[state->workspace->lane().slot()];
+  if (slot.owner.load() != region.incarnation()) return false;
+  slot.flagged_by.store(is_flagged ? region.incarnation() : 0);
+  return true;
+}
+
+bool has_flagged_snapshot(Database& database) {
+  const Region& region = Database::State::engine_behind(database).handle().log().region();
+  bool is_found = false;
+  region.for_each_live(
+      &Slot::flagged_by, [](Incarnation) { return true; },
+      [&](Incarnation flagger, const Slot& slot) { is_found |= flagger == slot.owner.load(); });
+  return is_found;
+}
+
 bool awaits_quorum(Database& database) {
   const Region& region = Database::State::engine_behind(database).handle().log().region();
   return is_in_quorum(region) && has_tail(region);

@@ -18,6 +18,8 @@ void check_interrupted(Database& database);
 // For a binding that reads a file by its own means: whether that is a database or may be becoming one. Take its size, and
 // then its first bytes, with zeros past the end.
 bool may_be_database(uint64_t file_bytes, const std::array<char, 16>& start);
+// For one that is not, whether it may be a database that has lost its header. `start` is its first bytes, and a few pages will do.
+bool may_have_lost_header(const std::filesystem::path& path, Bytes start);
 
 // False while a copy of the main file alone would be refused. A last close makes it whole, until the next commit.
 bool is_whole_without_log(Database& database);
@@ -31,6 +33,14 @@ Role presumed_role(Database& database);
 
 // Whether any process has an exclusive transaction now, for which a commit would wait.
 bool has_exclusive_transaction(Database& database);
+uint32_t exclusive_transactions_begun(Database& database);  // by all processes. It wraps, and is only a hint
+// Lets others in at once, if one of this handle's is tentative. Any thread may call it.
+void give_up_tentative_transaction(Database& database);
+
+// Shows every process that a snapshot is open, with no system call. Take the flag off before the snapshot ends. False, with no
+// flag set, for an onlooker's snapshot, and for one that has ended or was inherited.
+bool set_flag(const Snapshot& snapshot, bool is_flagged);
+bool has_flagged_snapshot(Database& database);  // in any live process
 
 // Whether commits are waiting for a quorum. The relay syncs and sends those, whether or not their handle stays.
 bool awaits_quorum(Database& database);

@@ -226,6 +226,13 @@ void ExclusiveGate::stop_waiting() noexcept {
   if (heir_as_ != 0) region_->gate.heir.compare_exchange(std::exchange(heir_as_, 0), 0);
 }
 
+void ExclusiveGate::evict_own_tentative(const Region& region) {
+  const uint64_t name = region->gate.holder.load();
+  if ((name & tentative_bit) == 0 || name >> 32 != static_cast<uint32_t>(region.incarnation())) return;
+  region->gate.holder.compare_exchange(name, 0);
+  wake_sleepers(region);
+}
+
 std::optional<uint32_t> ExclusiveGate::holder(const Region& region) {
   const uint64_t name = region->gate.holder.load();
   return name == 0 ? std::nullopt : std::optional(slot_of(name));

@@ -58,6 +58,8 @@ class ExclusiveGate {
   void stop_waiting() noexcept;
 
   static std::optional<uint32_t> holder(const Region& region);
+  // Opens it if a lane of this handle holds it tentatively, as a waiter would after a while. Any thread may call it.
+  static void evict_own_tentative(const Region& region);
 
  private:
   void wait_in_line(GatePlace& place, const Deadline& deadline, bool may_pass);

@@ -1,8 +1,10 @@
 #include "wharf/files.h"
 
+#include "api/for_bindings.h"
 #include "api/state.h"
 #include "base/scope_exit.h"
 #include "files/pending_file.h"
+#include "files/side_names.h"
 #include "ops/salvage/loose_blocks.h"
 #include "platform/output.h"
 
@@ -115,6 +117,12 @@ int open_output_stream(const std::filesystem::path& path, Database& source) {
 
 bool holds_pages(const std::filesystem::path& file) {
   return ops::find_page_bytes(open_existing(platform::resolve_path(file.string()))).has_value();
+}
+
+// Until its first checkpoint, a database has its pages only in the log.
+bool may_have_lost_header(const std::filesystem::path& path, Bytes start) {
+  return ops::find_page_bytes(ByteSpan(start)) ||
+         platform::size_of(log_path(platform::resolve_path(path.string()))).value_or(0) != 0;
 }
 
 // A new database may want these names, so they go under the lock that files/log_file.h asks of a remover.

@@ -1,6 +1,7 @@
 // SQL beside kills, pauses and a failing disk.
 #include <array>
 #include <atomic>
+#include <filesystem>
 #include <fstream>
 #include <utility>
 
@@ -96,6 +97,18 @@ TEST_F(Faults, APragmaGivesTheHostsRole) {
     ASSERT_TRUE(relay.succeeds());
     EXPECT_EQ(sql.text("pragma wharf_role"), role);
   }
+}
+
+// A primary whose last handle closes must hear from the other hosts again. That close would remove the socket.
+TEST_F(Faults, ACheckpointDoesNotCloseAClustersMember) {
+  const SqlConnection sql = connect();
+  Child relay([&] { execl(WHARF_SET_ROLE, WHARF_SET_ROLE, dir_.file().c_str(), "primary", nullptr); });
+  ASSERT_TRUE(relay.succeeds());
+  sql.run("update t set n = 1");
+  const std::filesystem::path path = dir_.file(), link = dir_.file("link");
+  std::filesystem::create_hard_link(path.parent_path() / ("." + path.filename().string() + "-door"), link);
+  EXPECT_EQ(code_of(sql, "pragma wal_checkpoint(truncate)"), SQLITE_BUSY);
+  EXPECT_EQ(std::filesystem::hard_link_count(link), 2);
 }
 
 TEST_F(Faults, AHostThatHoldsWritesAnswersAPlainBegin) {

@@ -3,12 +3,15 @@
 
 #include <csignal>
 #include <deque>
+#include <filesystem>
 #include <latch>
 #include <list>
+#include <mutex>
 #include <optional>
 #include <semaphore>
 
 #include "bindings/sqlite_fixture.h"
+#include "wharf/wharf.h"
 
 namespace wharf::test {
 namespace {
@@ -73,9 +76,33 @@ void set_busy_handler(const SqlConnection& sql, std::function<int()>& handler) {
   sqlite3_busy_handler(sql.get(), call, &handler);
 }
 
+// While it lives, a busy timeout on this thread calls a function in place of each sleep.
+class InPlaceOfSleep {
+ public:
+  InPlaceOfSleep(const SqlConnection& sql, std::function<void()> function) {
+    static std::once_flag once;
+    std::call_once(once, [] {
+      usual_sleep_ = std::exchange(sqlite3_vfs_find("wharf")->xSleep, [](sqlite3_vfs* vfs, int microseconds) {
+        return current_ ? (current_(), microseconds) : usual_sleep_(vfs, microseconds);
+      });
+    });
+    sqlite3_busy_timeout(sql.get(), INT32_MAX);
+    current_ = std::move(function);
+  }
+  InPlaceOfSleep(const InPlaceOfSleep&) = delete;
+  InPlaceOfSleep& operator=(const InPlaceOfSleep&) = delete;
+  ~InPlaceOfSleep() { current_ = nullptr; }
+
+  static void wait_in_line() { usual_sleep_(sqlite3_vfs_find("wharf"), 60'000'000); }
+
+ private:
+  static inline int (*usual_sleep_)(sqlite3_vfs*, int);
+  static inline thread_local std::function<void()> current_;
+};
+
 // Each reader joins the line, and keeps its turn until it is taken away. In order, they would need 12 s.
 // Waiters skip a line that stands still, as on a busy machine, and are then served in any order. So each reader stays
-// in its handler until the one before it has been served.
+// in its first sleep until the one before it has been served.
 void expect_to_pass_readers_by(const auto& connect, const auto& write) {
   constexpr int crowd = 48;
   const SqlConnection writer = connect();
@@ -91,13 +118,12 @@ void expect_to_pass_readers_by(const auto& connect, const auto& write) {
       const SqlConnection sql = connect();
       sql.run("select max(id) from t");  // loads the schema
       bool has_joined = false;
-      std::function<int()> on_busy = [&] {
+      const InPlaceOfSleep on_busy(sql, [&] {
+        if (place == 0) return;
         if (!std::exchange(has_joined, true)) joined.release();
         may_go[place].wait();
-        sqlite3_vfs* const vfs = sqlite3_vfs_find("wharf");
-        return vfs->xSleep(vfs, 60'000'000), 1;  // as a busy timeout does, which lets it wait in its place
-      };
-      if (place > 0) set_busy_handler(sql, on_busy);
+        InPlaceOfSleep::wait_in_line();
+      });
       sql.run("begin; select n from t where id = 1");
       ++served;
       if (!has_joined) joined.release();
@@ -153,12 +179,10 @@ TEST_F(Locks, AWriterWithAnOpenQueryOutwaitsThemToo) {
 TEST_F(Locks, OnceTheyHaveHeldItUpItWaitsInItsPlace) {
   const SqlConnection other = connect();
   int calls = 0;
-  std::function<int()> on_busy = [&] {
-    if (++calls <= 2) std::jthread([&] { other.run(calls == 1 ? "begin immediate" : "rollback"); }).join();
-    return 1;
-  };
   const auto write = [&](const SqlConnection& sql) {
-    set_busy_handler(sql, on_busy);
+    const InPlaceOfSleep on_busy(sql, [&] {
+      if (++calls <= 2) std::jthread([&] { other.run(calls == 1 ? "begin immediate" : "rollback"); }).join();
+    });
     const int code = write_in_query(sql);
     code_of(other, "rollback");
     return code;
@@ -271,13 +295,131 @@ TEST_F(Locks, ARollbackModeExcludesAsOnSqlitesOwnFiles) {
   }
 }
 
-TEST_F(Locks, ARollbackModeReachesAttachedFilesButNotAConnectionThatAskedForWal) {
+TEST_F(Locks, ARollbackModeReachesAttachedFiles) {
   const SqlConnection writer(dir_.file("main"));
   SqlConnection reader = connect(0);
   writer.run("attach '" + dir_.file() + "' as app; pragma journal_mode = delete; begin exclusive");
   EXPECT_EQ(code_of(reader, "select n from t"), SQLITE_BUSY);
-  EXPECT_EQ(code_of(reader, "pragma journal_mode = wal; select n from t"), SQLITE_OK);
   EXPECT_EQ(reader.text("pragma journal_mode = no_such_mode"), "wal");
+}
+
+TEST_F(Locks, WalModeAndTheRollbackModesKeepEachOtherOutAsOnSqlitesOwnFiles) {
+  SqlConnection(dir_.file("plain"), "unix").run("create table t(n); insert into t values(0)");
+  const auto story = [&](const std::string& path, const char* vfs) {
+    const SqlConnection strict(path, vfs, 0), attacher(dir_.file(std::string(vfs) + "-main"), vfs, 0);
+    std::optional<SqlConnection> other(std::in_place, path, vfs, 0);
+    const std::string read = "select n from t;", enter = "pragma journal_mode = wal;" + read;
+    std::vector codes{code_of(strict, "pragma journal_mode = delete; begin exclusive"),
+                      code_of(*other, enter),
+                      code_of(*other, read),
+                      code_of(strict, "commit; begin;" + read),
+                      code_of(*other, enter),
+                      code_of(strict, "commit"),
+                      code_of(*other, enter),
+                      code_of(strict, read + "pragma journal_mode = memory"),
+                      code_of(strict, "pragma journal_mode = off"),
+                      code_of(attacher, "attach '" + path + "' as app; pragma journal_mode = delete"),
+                      code_of(attacher, "detach app"),
+                      code_of(strict, "begin;" + read),
+                      code_of(*other, "update t set n = 1"),
+                      code_of(strict, "commit")};
+    other.reset();
+    codes.push_back(code_of(strict, "pragma journal_mode = delete"));
+    for (int& code : codes) code &= 0xFF;
+    return codes;
+  };
+  EXPECT_EQ(story(dir_.file(), "wharf"), story(dir_.file("plain"), "unix"));
+}
+
+TEST_F(Locks, ARollbackModeExcludesAQueryThatWasRunningBeforeItWasSet) {
+  for (const std::string mode : {"delete", "off"}) {
+    for (const bool has_written : {false, true}) {
+      SqlConnection reader = connect(0);
+      const SqlConnection writer = connect(0);
+      sqlite3_stmt* const query = reader.prepare("select n from t");
+      ASSERT_EQ(sqlite3_step(query), SQLITE_ROW);
+      if (has_written) reader.run("update t set n = 1 where id = 1");
+      writer.run("pragma journal_mode = " + mode);
+      EXPECT_EQ(code_of(writer, "begin exclusive"), SQLITE_BUSY) << mode;
+      EXPECT_EQ(code_of(writer, "update t set n = n + 1"), SQLITE_BUSY) << mode;
+      sqlite3_reset(query);
+      EXPECT_EQ(code_of(writer, "update t set n = n + 1"), SQLITE_OK) << mode;
+    }
+  }
+}
+
+TEST_F(Locks, AQueryOfAProcessThatHasDiedExcludesNobody) {
+  const SqlConnection writer = connect(0);
+  EXPECT_TRUE(Child([&] {
+                SqlConnection reader = connect(0);
+                _exit(sqlite3_step(reader.prepare("select n from t")) == SQLITE_ROW ? 0 : 1);
+              }).succeeds());
+  EXPECT_EQ(code_of(writer, "pragma journal_mode = delete; begin exclusive"), SQLITE_OK);
+}
+
+TEST_F(Locks, AUserWhoMayOnlyReadHoldsUpNoCommit) {
+  if (geteuid() != 0) GTEST_SKIP() << "only root can become another user";
+  namespace fs = std::filesystem;
+  fs::permissions(fs::path(dir_.file()).parent_path(), fs::perms{0755});
+  fs::permissions(dir_.file(), fs::perms{0644});
+  Child reader([&] {
+    ASSERT_EQ(setgid(65534) + setuid(65534), 0);
+    const SqlConnection sql = connect(0);
+    sql.run("pragma journal_mode = delete; begin; select n from t");
+    raise(SIGSTOP);
+  });
+  ASSERT_TRUE(reader.stops());
+  EXPECT_EQ(code_of(connect(0), "update t set n = 1"), SQLITE_OK);
+}
+
+TEST_F(Locks, AQueryDoesNotWaitForATurnWhileItsThreadHasAnotherFiles) {
+  const SqlConnection holder = connect();
+  std::jthread([&] { holder.run("begin immediate"); }).join();
+  const SqlConnection writer(dir_.file("other")), reader = connect();
+  writer.run("create table own(n); attach '" + dir_.file() + "' as app; begin; insert into own values(1)");
+  for (const SqlConnection* const sql : {&reader, &writer}) {
+    int waits = 0;
+    const InPlaceOfSleep on_busy(*sql, [&] { ++waits; });
+    sql->run("savepoint s; select total(id) from t");
+    EXPECT_EQ(waits, 0);
+  }
+}
+
+TEST_F(Locks, AWriterThatMustWaitGivesUpTheTurnOfItsThreadsQuery) {
+  const SqlConnection holder(dir_.file("other")), writer(dir_.file("other"), "wharf", 0), reader = connect();
+  std::jthread([&] { holder.run("create table own(n); begin immediate"); }).join();
+  Database observer = Database::open(dir_.file());
+  const auto is_turn_taken = [&] {
+    return std::ranges::any_of(observer.attachments(), [](const Attachment& each) {
+      return std::ranges::count(each.roles, "exclusive") != 0;
+    });
+  };
+  reader.run("begin; select avg(id) from t");
+  ASSERT_TRUE(is_turn_taken());
+  EXPECT_EQ(code_of(writer, "insert into own values(1)"), SQLITE_BUSY);
+  EXPECT_FALSE(is_turn_taken());
+  EXPECT_EQ(code_of(reader, "update t set n = 1; commit"), SQLITE_OK);
+}
+
+TEST_F(Locks, AProgramsHandlerThatGivesUpFailsNoQuery) {
+  const SqlConnection holder = connect(), reader = connect();
+  std::jthread([&] { holder.run("begin immediate"); }).join();
+  int calls = 0;
+  std::function<int()> once = [&] { return ++calls, 0; };
+  set_busy_handler(reader, once);
+  EXPECT_EQ(code_of(reader, "begin; select count(filler) from t; commit"), SQLITE_OK);
+  EXPECT_EQ(calls, 1);
+}
+
+TEST_F(Locks, AWriterThatWaitsIsNotAbortedByACheckpointThatWasPrepared) {
+  const SqlConnection holder = connect();
+  SqlConnection sql = connect();
+  sql.run("create temp table scratch(n); select 1 from t limit 1");
+  sql.prepare("pragma wal_checkpoint");
+  holder.run("begin immediate");
+  std::function<int()> commit = [&] { return code_of(holder, "commit"), 1; };
+  set_busy_handler(sql, commit);
+  EXPECT_EQ(code_of(sql, "update t set n = 1"), SQLITE_OK);
 }
 
 TEST_F(Locks, WritersInARollbackModeAreNeverRefused) {

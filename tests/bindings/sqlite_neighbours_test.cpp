@@ -399,6 +399,20 @@ TEST_F(Neighbours, AFileThatCanBeSalvagedIsNotCalledDamaged) {
   EXPECT_EQ(code_of_open(dir_.file()), SQLITE_CANTOPEN);
 }
 
+TEST_F(Neighbours, TheDefaultVfsDoesNotLeaveAFileThatHasLostItsHeaderToSqlite) {
+  EXPECT_TRUE(Child([&] {
+                const SqlConnection sql(dir_.file("crashed"));
+                sql.run("create table t(n)");
+                _exit(0);
+              }).succeeds());
+  sqlite3_vfs_register(sqlite3_vfs_find("wharf"), 1);
+  for (const std::string& path : {dir_.file(), dir_.file("crashed")}) {
+    std::fstream(path) << std::string(512, '\0');
+    EXPECT_EQ(code_of_open(path), SQLITE_CANTOPEN);
+  }
+  sqlite3_vfs_register(sqlite3_vfs_find("unix"), 1);
+}
+
 TEST_F(Neighbours, TheDefaultVfsLeavesEveryFileThatIsNotWharfsToSqlite) {
   std::ofstream(dir_.file("encrypted")) << std::string(4096, '\x97');
   std::ofstream(dir_.file("half-made")) << std::string(512, '\0');

@@ -51,6 +51,24 @@ assert ctypes.CDLL('./plugin.so').try_open() == 0"
   preloaded ./copier
   same "$(preloaded sqlite3 copy.db 'select * from t')" 7
 
+  # A second copy leaves the first in charge, and a plain extension takes no file of a module that is loaded later.
+  cp "$extension" wharf.so
+  cc -shared -fPIC -x c - -lsqlite3 -o later.so <<<'#include <sqlite3.h>
+    int create(const char* name) {
+      sqlite3* db;
+      return sqlite3_open(name, &db) || sqlite3_exec(db, "create table t(n)", 0, 0, 0) || sqlite3_close(db);
+    }'
+  local load_then_create="import ctypes, sqlite3, sys
+loader = sqlite3.connect(':memory:')
+loader.enable_load_extension(True)
+loader.load_extension('./wharf.so')
+sqlite3.connect(':memory:').close()
+assert ctypes.CDLL('./later.so').create(sys.argv[1].encode()) == 0"
+  preloaded /usr/bin/python3 -c "$load_then_create" twice.db
+  same "$("$wharf" tables twice.db)" sqlite.pages
+  /usr/bin/python3 -c "$load_then_create" unasked.db
+  same "$(sqlite3 unasked.db .tables)" t
+
   # A module that is bound straight to SQLite, as Debian's PHP has, is served too. The sanitizers refuse to load one.
   [[ -z ${LD_PRELOAD:-} ]] || return 0
   mkdir modules
@@ -92,6 +110,31 @@ exiting() {
   same "$(preloaded sqlite3 moved.db 'select * from t')" 7
   refused 1 'no such table' sqlite3 :memory: ".load $extension" '.open file:loaded.db?vfs=wharf' 'create table t(n)' 'drop table u'
   same "$(find . -name '*loaded.db*')" ./loaded.db
+
+  # A commit whose flush outlasts the second that other calls get.
+  cc -x c - -pthread -rdynamic -lsqlite3 -o slow <<<'#include <pthread.h>
+    #include <semaphore.h>
+    #include <sqlite3.h>
+    #include <stdatomic.h>
+    #include <sys/syscall.h>
+    #include <unistd.h>
+    sem_t flushes;
+    atomic_int is_slow;
+    int fdatasync(int file) {
+      if (atomic_exchange(&is_slow, 0)) sem_post(&flushes), sleep(3);
+      return syscall(SYS_fdatasync, file);
+    }
+    int slow_down(void* unused) { return is_slow = 1, 0; }
+    void* commit(void* db) { return sqlite3_exec(db, "insert into t values(7)", 0, 0, 0), db; }
+    int main(void) {
+      pthread_t thread;
+      sqlite3* db;
+      if (sqlite3_open("slow.db", &db) || sqlite3_exec(db, "create table t(n)", 0, 0, 0) || sem_init(&flushes, 0, 0)) return 1;
+      sqlite3_commit_hook(db, slow_down, 0);
+      return pthread_create(&thread, 0, commit, db) || pthread_detach(thread) || sem_wait(&flushes);
+    }'
+  preloaded ./slow
+  same "$(find . -name '*slow.db*')" ./slow.db
 }
 
 # A reader that waited for the writer's thread would keep that from running, for a day.
@@ -118,6 +161,36 @@ ruby_threads() {
     beside_writer.call(may_commit) { abort "it did not wait its turn" if read.call != 3; write.call }'
 }
 
+# One handler is left by a throw, and others yield to each other. What they leave must not mislead a later wait.
+ruby_handlers() {
+  [[ -z ${LD_PRELOAD:-} ]] || return 0
+  preloaded timeout -s KILL 120 ruby -rsqlite3 -e '
+    connect = -> { SQLite3::Database.new("app.db") }
+    holder = connect.call
+    holder.execute_batch("create table t(n); begin immediate")
+    left = connect.call
+    left.busy_handler { throw :left }
+    catch(:left) { left.execute("insert into t values(0)") and abort "it did not wait" }
+    fibers = 3.times.map do |number|
+      Fiber.new { connect.call.tap { |db| db.busy_handler { Fiber.yield; true } }.execute("insert into t values(?)", number) }
+    end
+    3.times { fibers.each(&:resume) }
+    holder.commit
+    fibers.select(&:alive?).each(&:resume) while fibers.any?(&:alive?)
+    GC.start
+    holder.execute_batch("pragma journal_mode = delete; begin exclusive")
+    reader = connect.call.tap { |db| db.busy_timeout = 200 }
+    began = Process.clock_gettime(Process::CLOCK_MONOTONIC)
+    begin
+      reader.execute("select * from t") and abort "it was not refused"
+    rescue SQLite3::BusyException
+      abort "it did not sleep" if Process.clock_gettime(Process::CLOCK_MONOTONIC) - began < 0.1
+    end
+    holder.commit
+    abort "a row is missing" if reader.get_first_value("select count(*) from t") != 3'
+  same "$(find . -name '*app.db*')" ./app.db
+}
+
 strict() {
   cc -x c - -x none "$(cc -print-file-name=libsqlite3.a)" -lm -o compiled-in <<<'#include <sqlite3.h>
     int main(int count, char** words) {
@@ -133,6 +206,12 @@ strict() {
   refused 1 'wharf import' preloaded sqlite3 plain.db .tables
   refused 14 'wharf import' preloaded sqlite3 ours.db 'attach [plain.db] as other'
   refused 3 WHARF_SQLITE_STRICT preloaded sqlite3 'file:chosen.db?vfs=unix' "$fill"
+  for vfs in unix-excl unix-dotfile unix-none; do
+    preloaded sqlite3 "file:$vfs.db?vfs=$vfs" "$fill" 2>message && exit 1
+    grep WHARF_SQLITE_STRICT message
+    [[ ! -s $vfs.db ]]
+  done
+  preloaded "$wharf" import imported.db plain.db
   same "$(sqlite3 :memory: ".load $extension" '.open loaded.db' .vfsname)" wharf
 }
 
@@ -196,6 +275,7 @@ case $1 in
   loading) loading ;;
   strict) strict ;;
   ruby_threads) ruby_threads ;;
+  ruby_handlers) ruby_handlers ;;
   exiting) exiting ;;
   converting) converting ;;
   *) exit 2 ;;

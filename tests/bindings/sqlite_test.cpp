@@ -245,6 +245,36 @@ TEST_F(Sql, ACheckpointThatCannotMakeTheFileWholeSaysSo) {
   EXPECT_EQ(sum(), 2000);
 }
 
+TEST_F(Sql, APassiveCheckpointThatCannotIsBusyInSqlitesOwnRowOrFails) {
+  const Database other = Database::open(dir_.file());
+  connect().run("update t set n = 1");
+  for (const std::string mode : {"", "pragma journal_mode = wal"}) {
+    SqlConnection sql = connect();
+    sql.run(mode);
+    sqlite3_stmt* const checkpoint = sql.prepare("pragma wal_checkpoint(passive)");
+    ASSERT_EQ(sqlite3_step(checkpoint), SQLITE_ROW);
+    EXPECT_EQ(sqlite3_column_count(checkpoint), 3);
+    EXPECT_STREQ(sqlite3_column_name(checkpoint, 0), "busy");
+    EXPECT_EQ(sqlite3_column_type(checkpoint, 0), SQLITE_INTEGER);
+    EXPECT_EQ(sqlite3_column_int(checkpoint, 0), 1);
+    sqlite3_reset(checkpoint);
+    sql.run("update t set n = n + 1");
+  }
+  EXPECT_EQ(code_of(connect(), "pragma journal_mode = delete; pragma wal_checkpoint"), SQLITE_BUSY);
+  EXPECT_EQ(sum(), 3000);
+}
+
+TEST_F(Sql, APreparedCheckpointCoversAnAttachedFileInARollbackMode) {
+  SqlConnection sql(dir_.file("main"));
+  sql.run("attach '" + dir_.file() + "' as app; create table own(n)");
+  sql.run("pragma main.journal_mode = delete; pragma app.journal_mode = delete");
+  sql.prepare("pragma wal_checkpoint(truncate)");
+  sql.run("update app.t set n = 1");
+  EXPECT_EQ(sql.text("pragma wal_checkpoint(truncate)"), "0");
+  std::filesystem::copy_file(dir_.file(), dir_.file("copy"));
+  EXPECT_EQ(SqlConnection(dir_.file("copy")).number("select sum(n) from t"), 1000);
+}
+
 TEST_F(Sql, CheckpointsBesideWritingThreadsLoseNothing) {
   {
     const std::jthread keeper([&](const std::stop_token& stop) {

@@ -174,6 +174,25 @@ TEST_F(SqlInWalMode, AConnectionThatSetNoModeIsToldOfABusyCheckpointAndKeepsItsL
   EXPECT_EQ(sum_in_copy_of(dir_.file()), 3000);
 }
 
+TEST_F(SqlInWalMode, ACheckpointBesideAnExclusiveLockIsNoSuccess) {
+  SqlConnection by_call = connect(0), by_pragma = connect(0);
+  const SqlConnection holder = connect();
+  by_call.run("update t set n = 1");
+  by_pragma.run("update t set n = 2");
+  holder.run("pragma journal_mode = delete; begin exclusive");
+  EXPECT_EQ(checkpoint(by_call), SQLITE_BUSY);
+  EXPECT_EQ(by_pragma.text("pragma wal_checkpoint"), "1");
+  for (const SqlConnection* const sql : {&by_call, &by_pragma})
+    EXPECT_EQ(code_of(*sql, "select * from t") & 0xFF, SQLITE_BUSY);
+}
+
+TEST_F(SqlInWalMode, ABusyCheckpointIsToldOfAFileThatWasAttachedInARollbackMode) {
+  const SqlConnection sql(dir_.file("main"));
+  const Database other = Database::open(dir_.file());
+  sql.run("pragma journal_mode = delete; attach '" + dir_.file() + "' as app; update t set n = 1");
+  EXPECT_EQ(checkpoint(sql), SQLITE_BUSY);
+}
+
 TEST_F(SqlInWalMode, TheModeIsAnsweredUnderSqlitesColumnName) {
   SqlConnection sql = connect();
   for (const char* const pragma :

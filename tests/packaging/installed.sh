@@ -15,7 +15,9 @@ if [[ -e $build_folder/sqlite/rows/libsqlite3.so.0 ]]; then
 print(*sqlite3.connect("rows.db").execute("pragma wharf_writers").fetchone())') == default ]]
 fi
 # Programs built on Red Hat ask for the drop-in by its longer name.
-[[ ! -e $library_folder/wharf/lmdb || $library_folder/wharf/lmdb/liblmdb.so.0 -ef $library_folder/wharf/lmdb/liblmdb.so.0.0.0 ]]
+for name in liblmdb.so liblmdb.so.0; do
+  [[ ! -e $library_folder/wharf/lmdb || $library_folder/wharf/lmdb/$name -ef $library_folder/wharf/lmdb/liblmdb.so.0.0.0 ]]
+done
 
 for library in wharf::wharf wharf::shared; do
   build_and_test examples -DCMAKE_PREFIX_PATH="$work/prefix" -DEXAMPLES_LIBRARY=$library

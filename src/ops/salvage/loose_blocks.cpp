@@ -70,17 +70,22 @@ std::optional<uint64_t> LooseBlocks::database_id() const {
 }
 
 // A page passes its checksum only at its own size. Larger sizes come first, since a value may hold a smaller page.
+std::optional<uint32_t> find_page_bytes(ByteSpan part_of_file) {
+  for (uint32_t size = page_bytes_max; size >= page_bytes_min; size /= 2) {
+    for (size_t at = 0; at + size <= part_of_file.size(); at += size) {
+      if (is_sealed_page(part_of_file.subspan(at, size))) return size;
+    }
+  }
+  return std::nullopt;
+}
+
 std::optional<uint32_t> find_page_bytes(const platform::File& file, const OnProgress& on_progress) {
   Meter meter(file.path(), {.bytes_per_second = 0, .on_progress = on_progress});
   meter.begin("searching", file.status().size);
   std::vector<char> bytes(read_ahead_blocks * page_bytes_min);
   for (uint64_t offset = 0, end = file.status().size; offset < end; offset += bytes.size()) {
     read_around_bad_blocks(file, offset, bytes);
-    for (uint32_t size = page_bytes_max; size >= page_bytes_min; size /= 2) {
-      for (size_t at = 0; at < bytes.size(); at += size) {
-        if (is_sealed_page(ByteSpan(bytes).subspan(at, size))) return size;
-      }
-    }
+    if (const std::optional<uint32_t> size = find_page_bytes(ByteSpan(bytes))) return size;
     meter.add(std::min<uint64_t>(bytes.size(), end - offset));
   }
   return std::nullopt;

@@ -43,5 +43,6 @@ class LooseBlocks {
 
 // Nullopt if the file holds no page of any size. It may read all of it.
 std::optional<uint32_t> find_page_bytes(const platform::File& file, const OnProgress& on_progress = {});
+std::optional<uint32_t> find_page_bytes(ByteSpan part_of_file);
 
 }  // namespace wharf::ops

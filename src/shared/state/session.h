@@ -55,6 +55,9 @@ struct alignas(128) Slot {
 
   Counter retained_bytes_max;  // its owner's limit on old versions, or 0 if it has none of its own
 
+  // The owner, while a binding has flagged its snapshot (api/for_bindings.h). It counts only while that owner lives.
+  Atomic<Incarnation> flagged_by;
+
   // For reports.
   Counter snapshot_since;
   Counter commits;
