@@ -46,10 +46,11 @@ class LaterWatch final : public ops::Watch {
 
   Change advance(ops::RecentCommits* recent) override {
     if (!watch_) {
-      if (!is_token(after_)) after_ = number_of(ops::position_for(database_, after_));
+      const bool is_ticket = ops::is_ticket(handle_, after_);
+      if (!is_ticket) after_ = number_of(ops::position_for(database_, after_));
       const LogPosition seen = handle_.confirmed();
-      if (!is_token(after_)) txn::check_position(handle_, LogPosition{after_});
-      if (is_token(after_) ? !database_.poll({after_}) : LogPosition{after_} > seen)
+      if (!is_ticket) txn::check_position(handle_, LogPosition{after_});
+      if (is_ticket ? !database_.poll({after_}) : LogPosition{after_} > seen)
         return {Change::Kind::none, number_of(seen)};
       watch_ = make_(ops::position_for(database_, after_));
     }

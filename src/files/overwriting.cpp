@@ -11,8 +11,9 @@ namespace {
 constexpr int tally_count_bits = 32;  // the session's tag is above them
 constexpr uint64_t kept_cached_bytes = 64 << 20;
 
+// The count may have carried into the tag.
 bool has_reached(uint64_t tally, uint64_t stored) {
-  return stored == 0 || (tally >= stored && tally >> tally_count_bits == stored >> tally_count_bits);
+  return stored == 0 || (tally - stored) >> tally_count_bits == 0;
 }
 
 // One read may mix two tallies, so a low one counts only if the next read finds the same.

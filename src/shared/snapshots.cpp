@@ -28,11 +28,12 @@ constexpr uint64_t berth_bytes = uint64_t{2} << low_bits;
 static_assert(first_lock_byte + limits::slots_max * berth_bytes <= uint64_t{1} << 62);
 
 constexpr ByteRange pin_bytes{uint64_t{5} << 59, uint64_t{1} << 59};
-constexpr uint64_t positions_per_pin = 8;  // which no two records share
+constexpr uint64_t positions_per_pin = 8;                         // which no two records share
+constexpr uint64_t pin_lap = pin_bytes.size * positions_per_pin;  // later positions use the pins again
 static_assert(pin_bytes.offset + pin_bytes.size <= first_lock_byte);
 
 uint64_t pin_of(LogPosition position) {
-  return pin_bytes.offset + number_of(position) / positions_per_pin;
+  return pin_bytes.offset + number_of(position) % pin_lap / positions_per_pin;
 }
 
 constexpr uint64_t lowest(int bits, uint64_t value) {
@@ -174,15 +175,21 @@ std::vector<OpenSnapshot> find_snapshots(const Region& region, const platform::F
     found.push_back(snapshot);
     known_pins.insert(pin_of(snapshot.position));
   });
+  // Of the positions that share a pin, it stands for the one that is nearest to the log.
+  const uint64_t middle = std::max(number_of(region->reset.horizon.load()), pin_lap / 2);
+  const LogPosition earliest = std::max(begin, LogPosition{middle - pin_lap / 2}),
+                    latest = std::min(end, LogPosition{middle + pin_lap / 2});
   for_each_pin(main, region, [&](ByteRange lock) {
     const auto position_at = [](uint64_t byte) {
       return LogPosition{(std::clamp(byte, pin_bytes.offset, pin_bytes.end()) - pin_bytes.offset) *
                          positions_per_pin};
     };
-    const LogPosition first = std::max(position_at(lock.offset), begin),
-                      past = std::min(position_at(lock.end()), end);
-    if (first < past && (lock.size != 1 || !known_pins.contains(lock.offset)))
-      found.push_back({first, std::nullopt, 0, past - 1});
+    for (const uint64_t lap : {uint64_t{0}, pin_lap}) {
+      const LogPosition first = std::max(position_at(lock.offset) + lap, earliest),
+                        past = std::min(position_at(lock.end()) + lap, latest);
+      if (first < past && (lock.size != 1 || !known_pins.contains(lock.offset)))
+        found.push_back({first, std::nullopt, 0, past - 1});
+    }
   });
   return found;
 }

@@ -169,6 +169,22 @@ TEST_F(Positions, PastTheLastSkipShowWhetherARestoredDatabaseWasWritten) {
   expect_command(restoring("latest"), 2, mended.point);
 }
 
+TEST_F(Positions, AndCommitNumbersThatAreVeryHighStillNameACommitToRestore) {
+  put(database(), "first");
+  database_.reset();
+  change_closed_mark(path_, [](ClosedMark& mark) { mark.history_end.commit = token_long_number; });
+  age(path_, first_token + far);
+  take_base();
+  const Table table = database().table("plain");
+  const Ticket ticket =
+      database().update_deferred([&](Transaction& change) { change.put(table, "key", "wanted"); });
+  const State wanted(database());
+  write();
+  Relay(path_, place_).stop();
+  expect_restores(std::to_string(ticket.token), wanted);
+  expect_restores("position:" + std::to_string(wanted.position), wanted);
+}
+
 TEST_F(Positions, AreNotUsedUpByRestores) {
   age_to(first_token - 1000);
   for (int round = 0; round < 10; ++round) {

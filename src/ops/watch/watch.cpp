@@ -329,7 +329,7 @@ Change wait(Database& database, const WatchStart& start, std::chrono::nanosecond
             const auto& make_watch) {
   Handle& handle = Database::State::engine_behind(database).handle();
   const Position from = start.position();
-  if (is_token(from)) database.wait({from});
+  if (is_ticket(handle, from)) database.wait({from});
   const LogPosition after = position_for(database, from);
   txn::check_position(handle, after);
   const Deadline deadline(timeout.count(), &handle.options().interrupted);
@@ -353,7 +353,7 @@ Change wait(Database& database, const WatchStart& start, std::chrono::nanosecond
 WatchStart::WatchStart(Handle& handle, Position after, Table table, const Range& keys)
     : handle_(handle), after_(after), audience_(audience_of(table, keys)) {
   const std::optional<GivenPositions::Audience> given_to =
-      is_token(after) ? GivenPositions::everyone : handle.given_positions().find(after, audience_);
+      is_ticket(handle, after) ? GivenPositions::everyone : handle.given_positions().find(after, audience_);
   is_doubtful_ = !given_to;
   audience_ = given_to.value_or(audience_);
 }
@@ -377,10 +377,15 @@ std::unique_ptr<Watch> watch_rows(Handle& handle, Table table, const Range& keys
   return std::make_unique<RowWatch>(handle, table, keys, vouched_for(handle, after));
 }
 
+// Restores by release 0.8 could take a file's positions in among the tokens. But tokens are odd, and positions are not.
+bool is_ticket(const Handle& handle, Position number) {
+  return is_token(number) && (number % 2 == 1 || !is_token(number_of(handle.ordered())));
+}
+
 // The C and Python interfaces give out a ticket as its token.
 LogPosition position_for(Database& database, Position after) {
   const Handle& handle = Database::State::engine_behind(database).handle();
-  if (is_token(after)) return position_after(handle.log(), database.point_of({after}).number);
+  if (is_ticket(handle, after)) return position_after(handle.log(), database.point_of({after}).number);
   Lookout* const lookout = handle.files().lookout();
   return lookout != nullptr ? lookout->as_seen_now(LogPosition{after}) : LogPosition{after};
 }

@@ -52,6 +52,8 @@ std::unique_ptr<Watch> watch_commits(Handle& handle, LogPosition after);
 std::unique_ptr<Watch> watch_rows(Handle& handle, Table table, const Range& keys, LogPosition after);
 std::unique_ptr<Watch> watch_feed(Handle& handle, Point after);
 
+bool is_ticket(const Handle& handle, Position number);  // if not, it is a position
+
 // A position as it is, or one just after the commit that a ticket's token names, which must be confirmed.
 LogPosition position_for(Database& database, Position after);
 
