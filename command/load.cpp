@@ -2,9 +2,7 @@
 #include <unistd.h>
 
 #include <cstring>
-#include <deque>
 #include <map>
-#include <unordered_set>
 
 #include "commands.h"
 #include "common/lmdb_layout.h"
@@ -90,20 +88,40 @@ class Loader : public RowSink {
   uint64_t rows_ = 0;
 };
 
-// The keys that a table has been given. Most inputs are sorted, and theirs need no hashing.
+// The keys that each table has been given. They are the rows of a transaction that is never committed, and which spills what
+// does not fit in memory. The load's own cannot tell its writes from the rows that it replaces.
 class SeenKeys {
  public:
+  explicit SeenKeys(Database& database) : transaction_(database.begin()) {}
+
+  void switch_to(const std::string& name) {
+    const auto [entry, is_first] = tables_.try_emplace(name);
+    current_ = &entry->second;
+    if (!is_first) return;
+    current_->table = transaction_.create_table(name);
+    transaction_.erase(current_->table, Range{});
+  }
+
+  // Most inputs are sorted, and theirs need no search.
   bool is_new(Bytes key) {
-    if (ascending_.empty() || key > ascending_.back()) {
-      ascending_.emplace_back(key);
-      return true;
+    if (key > current_->highest) {
+      current_->highest = key;
+    } else if (transaction_.get(current_->table, key)) {
+      return false;
     }
-    return !std::binary_search(ascending_.begin(), ascending_.end(), key) && others_.emplace(key).second;
+    transaction_.put(current_->table, key, "");
+    return true;
   }
 
  private:
-  std::deque<std::string> ascending_;
-  std::unordered_set<std::string> others_;
+  struct Keys {
+    Table table;
+    std::string highest;
+  };
+
+  Transaction transaction_;
+  std::map<std::string, Keys> tables_;
+  Keys* current_ = nullptr;
 };
 
 class TransactionLoader final : public Loader {
@@ -111,6 +129,7 @@ class TransactionLoader final : public Loader {
   using Loader::Loader;
 
   void commit() override {
+    keys_.reset();
     Transaction& transaction = transaction_.value();
     tables().save_orders(transaction);
     tables().save_listing(transaction, path());
@@ -123,17 +142,18 @@ class TransactionLoader final : public Loader {
     if (!transaction_) {
       create_shared_tables(database(), path());
       transaction_ = database().begin();
+      keys_.emplace(database());
     }
     tables().admit(*transaction_, name, order);
     table_ = transaction_->create_table(name);
-    keys_ = &keys_by_table_[name];
+    keys_.value().switch_to(name);
   }
 
   void store(Bytes stored_key, Bytes value) override {
     if ((bytes_ += stored_key.size() + value.size()) > limits::transaction_bytes_max) {
       reject("the input is too large for one transaction; use --bulk, or split it");
     }
-    if (!keys_->is_new(stored_key))
+    if (!keys_.value().is_new(stored_key))
       reject("this key has several values, and a table holds one for each; make the values part of the keys");
     transaction_.value().put(table_, stored_key, value);
   }
@@ -141,8 +161,7 @@ class TransactionLoader final : public Loader {
   std::optional<Transaction> transaction_;
   Table table_;
   // A bulk load needs none of these, since it refuses a key that is not above the last.
-  std::map<std::string, SeenKeys> keys_by_table_;
-  SeenKeys* keys_ = nullptr;
+  std::optional<SeenKeys> keys_;
   uint64_t bytes_ = 0;
 };
 

@@ -131,6 +131,13 @@ with wharf.open("db") as db:
   expect "scratch file of a large transaction" "$(contained 1000 python3 -c "$fill" 2>&1)"
 }
 
+case_a_load_keeps_no_key_in_memory_and_still_finds_one_that_comes_twice() {
+  rows() { echo key && seq -f %0400.0f 400000; }
+  local load=(contained 1000 wharf load db --table t --key key --value key)
+  expect "line 400002: this key has several values" "$({ rows && printf '%0400d\n' 7; } | "${load[@]}" 2>&1)"
+  expect "stored 400000 rows" "$(rows | "${load[@]}" 2>&1)"
+}
+
 case_the_doctor_names_a_filter_a_fuse_mount_and_a_stuck_container() {
   contained 1000 wharf put db t k v
   expect "of 128.0 MiB left" "$(contained 1000 wharf doctor db)"
