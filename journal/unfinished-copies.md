@@ -24,7 +24,34 @@ The length is bound to the header's tally instead, and the session stores a new 
 
 **The price.** A file that lacks only some of its spare room used to take commits, and now needs a salvage, or `truncate` to the length that the error names. A last close makes one more `fallocate`.
 
-**What is left** is [a limit](limits.md#a-copy-is-opened-before-it-has-ended) for a copier that sets the length first, and for files of earlier releases. The spare room of a crashed file has no record either, nor has the headroom that a close on a full disk adds after its mark.
+## A database that keeps its log
+
+An archived database, and any host of a cluster, is never marked closed, so it had no length, and neither had its log ([the bug](bugs/unfinished-copy-with-a-kept-log.md)).
+
+| option | verdict |
+|---|---|
+| Put the lengths in the in-use mark | Any user may write that mark, so a late closer could undo a newer one |
+| Put them in the log's last record | A record takes room that a full disk lacks, and a standby's log is not its own to add to at will |
+| Put them in block 0, past the header | Pages of 512 bytes leave no room there |
+| Let the first opener replace a copied log with a new file | It covers a crashed log too, but not the main file, and the open would copy the whole kept log |
+| Write the losing closed mark again, with both lengths | Chosen. Only the holder of the header's turn writes that mark, and it keeps its number, so it still loses |
+
+Only the last was built. The lengths are bound to the tally and to the in-use mark, so a session that marks the file anew voids them, and its own last close records new ones.
+A newcomer can join the closer's session, and shorten the file under the same mark. So every truncation now stores a tally first.
+
+My first version bound every length to the in-use mark if the header needed its log when it was measured. That is so just before an ordinary close too, and two of the old tests failed.
+
+## A copy that is still empty
+
+Between its `open` and its first `write`, `cp` has made a file of no bytes. A program that may create its database makes one there, commits, and loses that commit when the copy arrives. I reproduced it with a copy from a pipe. With `create` off the open is refused.
+
+Nothing can tell that file from one that `mkstemp` made for Wharf to fill. Both are new, empty and open for writing in some process, which in both cases may be another than the opener. Their modes can be the same.
+Building the database in a new file and renaming that over the name would keep the commit, but then the whole copy would vanish though `cp` succeeded. And an opener that comes a moment sooner finds no file at all, must create one, and is then
+[copied over](limits.md#a-file-is-copied-over-a-live-database). So a test that told the two empty files apart would move the loss by that moment, and not remove it.
+
+## What is left
+
+There is [a limit](limits.md#a-copy-is-opened-before-it-has-ended) for a copier that sets the length first, and for files of earlier releases. The spare room of a crashed file has no record either, nor has the headroom that a close on a full disk adds after its mark.
 A kill can fall between any growth and its record, and a record that came first would refuse sound files. So some such case must stay, though a record after each growth would make it rarer. That was not built.
 
-**Tests.** The four of `UnfinishedCopy` failed before. `WithoutFallocate.AFileThatHasLentItsHeadroomIsNotTakenForAnUnfinishedCopy` fails without the new tally.
+**Tests.** Those of `UnfinishedCopy` failed before. `WithoutFallocate.AFileThatHasLentItsHeadroomIsNotTakenForAnUnfinishedCopy` fails without the new tally.

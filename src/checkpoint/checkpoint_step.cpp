@@ -239,8 +239,7 @@ CheckpointStep::Punch CheckpointStep::punch(Extent blocks) {
 }
 
 bool CheckpointStep::truncate(uint32_t blocks) {
-  if (!tools_.marks.is_marked_in_use())
-    sync_with_tally();  // which voids a closed mark's length (files/short_file.h)
+  sync_with_tally();  // which voids a closed mark's length (files/short_file.h)
   const ScopeExit wake([&]() noexcept { Waiter::wake_all(region_->for_checkpoints); });
   return give_back({blocks, UINT32_MAX - blocks}, [&] {
     reached("compact.before_truncate");
