@@ -12,4 +12,4 @@ If the log was the file that stalled, and the writer did not close, the database
 **Cost.** Such a last close syncs each file once more, unless the header has the lengths already. Shortening a file takes one more sync. A kept log whose last zeros were trimmed is refused to writers.
 
 **Tests.** `UnfinishedCopy.OfAFileThatKeepsItsLogTakesNoWriterUntilItsLastBlock`, `NorDoesOneOfThatLog` and `ACloserThatWasPausedRecordsTheLengthsForANewcomerThatHasLeft`.
-`LengthsThatAreRecordedLateDoNotRefuseAFileThatWasShortenedMeanwhile` fails if a truncation stores no tally.
+`LengthsThatAreRecordedLateDoNotRefuseAFileThatWasShortenedMeanwhile` pauses the closer across a compaction. It passes even if the truncation stores no tally of its own, since the compaction's steps store some.
