@@ -75,7 +75,10 @@ DatabaseName admit(Store& store, const Handle& handle) {
   if (is_marked && !store.keys.to_encrypt)
     fail(Errc::invalid_argument, store.place(), "is encrypted; give its public key with --encrypt-to");
   const DatabaseName name = name_in(store, handle);
-  if (!is_marked && store.keys.to_encrypt) put_object(store, concat(encryption_folder, "/required"), {});
+  if (!is_marked && store.keys.to_encrypt) {
+    put_name(store, name, handle);  // again, as an object that releases before 0.9 refuse
+    put_object(store, concat(encryption_folder, "/required"), {});
+  }
   return name;
 }
 

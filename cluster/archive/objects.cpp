@@ -265,8 +265,10 @@ std::string finished(LogName name, uint64_t serial, uint64_t odometer, Reach rea
 
 }  // namespace
 
+// In an encrypted archive even an object with no rows has that version, so that an older archiver stops at the head or its name.
 uint64_t put_object(Store& store, const std::string& name, ByteSpan body) {
-  return put_with_rows(store, name, body, std::nullopt);
+  return put_with_rows(store, name, body,
+                       store.keys.to_encrypt ? std::optional(EncryptedRows{}) : std::nullopt);
 }
 
 std::string get_object(Store& store, const std::string& name) {

@@ -114,6 +114,16 @@ TEST_F(Encrypted, AnArchiveRefusesAMissingOrWrongKeyAndShowsDamage) {
   EXPECT_FALSE(fs::exists(restored_));
 }
 
+// Release 0.8 reads both before it writes any row, and refuses a version above 2.
+TEST_F(Encrypted, AnArchivesHeadAndNameStopAnOlderArchiver) {
+  write();
+  take_base();
+  expect_command({"archive", "base", path_, place_, "--encrypt-to", public_key_}, 0);
+  constexpr size_t version_offset = 16;
+  for (const std::string& file : {place_ + "/head/head", files_in("database").at(0)})
+    EXPECT_EQ(file_text(file).at(version_offset), 3) << file;
+}
+
 TEST_F(Encrypted, APlainArchiveTakesAKeyAndThenAnother) {
   const std::string secret = put_secret();
   std::vector<State> states{write()};

@@ -530,6 +530,8 @@ TEST_F(FeedApi, TheNameOfRecordsStandsForTheirTables) {
 TEST_F(FeedApi, TheNameOfASqlTableIsRefused) {
   put_rows(db(), "sqlite.pages", {{"k", "v"}});
   EXPECT_THAT([&] { enable_feed(db(), {"users"}); }, FailsWith(Errc::invalid_argument));
+  EXPECT_THAT([&] { enable_feed(db(), {"users"}); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("--all")));
   EXPECT_FALSE(feed_status(db()).enabled);
   enable_feed(db(), {"sqlite.pages"});
   EXPECT_TRUE(feed_status(db()).enabled);

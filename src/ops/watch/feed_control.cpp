@@ -74,7 +74,7 @@ class FeedControl {
       fail(Errc::invalid_argument, handle_.path(), "the feed must be allowed at least ", least, " bytes");
   }
 
-  // SQLite's tables lie within its pages, so a setting for one of their names would never record anything.
+  // SQLite's tables lie within tables of other names, so a setting for one of their names would never record anything.
   void refuse_sql_tables(const std::vector<std::string>& tables) {
     in_snapshot(*lane_, [&](PageReader& pages) {
       if (!tree::find_table_id(pages, "sqlite.pages")) return false;
@@ -82,9 +82,9 @@ class FeedControl {
         if (tree::find_table_id(pages, table) || tree::find_table_id(pages, records::rows_table_name(table)))
           continue;
         fail(Errc::invalid_argument, handle_.path(),
-             "is a SQLite database, whose feed can record only the table ",
-             "\"sqlite.pages\", and not SQLite's own tables; to record a plain table beside it, create that "
-             "first");
+             "is a SQLite database, whose own tables cannot be named for the feed; enable it for all tables, "
+             "as ",
+             "with --all, or to record a plain table beside them, create that first");
       }
       return true;
     });
