@@ -260,6 +260,7 @@ void Service::tend_marks(Time now) {
   if (std::exchange(marked_rights_, rights) == rights && now < mark_at_ && !taken_name_) return;
   const bool is_first = std::exchange(mark_at_, now + mark_gap) == Time();
   const bool is_marked = engine_.mark_machine();
+  renew_rights_of_marks(main);
   taken_name_ = find_name_taken_from_marks(main, engine_.has_quorum());
   if (!is_first) lagging_.mark_again();
   if (!is_marked && is_first)

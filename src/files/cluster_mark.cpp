@@ -83,18 +83,21 @@ File ClusterMark::create_aside() const {
   return std::move(*file);
 }
 
+void ClusterMark::follow_rights(const File& main) const {
+  const std::optional<Found> found = find();
+  if (const std::optional<File> file = found ? File::open_found(found->path, Access::read) : std::nullopt)
+    platform::give_trusted_rights(*file, main, Access::read);
+}
+
 void ClusterMark::write(const File* main, uint64_t number) const {
-  const auto give_rights = [&](const File& file) {
-    if (main != nullptr) platform::give_trusted_rights(file, *main, Access::read);
-  };
-  if (const std::optional<Found> found = find(); found && found->number == number) {
-    if (const std::optional<File> file = File::open_found(found->path, Access::read)) give_rights(*file);
+  if (read() == number) {
+    if (main != nullptr) follow_rights(*main);
     return;
   }
   const File made = create_aside();
   bool is_whole = false;
   try {
-    give_rights(made);
+    if (main != nullptr) platform::give_trusted_rights(made, *main, Access::read);
     made.write(0, std::string(bytes_of(number).begin(), bytes_of(number).end()) + main_.text());
     made.sync();
     is_whole = true;

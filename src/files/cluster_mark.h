@@ -29,6 +29,7 @@ class ClusterMark {
   // These are durable. One that has the number already only gets the database's present rights. With no main file it is private.
   void write(const platform::File* main, uint64_t number) const;
   void remove() const;
+  void follow_rights(const platform::File& main) const;  // if it is there
 
   static constexpr const char* shared_directory = "/var/tmp/";
 

@@ -118,6 +118,11 @@ File create_named(const Path& target, const std::string& name, std::span<const F
 std::unique_ptr<PacedWriter> create_locked(const Path& target, std::span<const File* const> sources,
                                            platform::GivenTo owner) {
   if (PendingFile::remove_leftovers(target).being_written) fail_taken(target);
+  SetAside aside(target);
+  if (!sources.empty() && aside.is_any && !platform::size_of(target)) {
+    if (!aside.models.empty()) aside.models.insert(aside.models.end(), sources.begin(), sources.end());
+    sources = aside.models;
+  }
   std::optional<File> file = File::create_for(target, usual_name(target), sources, owner);
   if (!file) file = File::create_for(target, random_name(target, platform::random_u64()), sources, owner);
   if (!file || !try_hold(*file, LockKind::exclusive)) fail_taken(target);

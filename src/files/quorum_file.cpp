@@ -174,6 +174,13 @@ bool write_outer_marks(const File& main, uint64_t database_id, bool by_quorum) {
   return write_marks(main, by_quorum ? of_quorum : of_any_host, database_id);
 }
 
+void renew_rights_of_marks(const File& main) {
+  quorum_file_of(main.path()).follow_rights(main);
+  for (const char* kind : {of_quorum, of_any_host, of_version, of_epoch}) {
+    for (const ClusterMark& mark : outer_marks(main.path(), kind)) mark.follow_rights(main);
+  }
+}
+
 std::optional<Path> find_name_taken_from_marks(const File& main, bool by_quorum) {
   const std::vector<ClusterMark> marks = outer_marks(main.path(), by_quorum ? of_quorum : of_any_host);
   std::optional<Path> taken;

@@ -31,7 +31,8 @@ const platform::File& source_file(Database& database) {
 }  // namespace
 
 Database open_by_trusted_links(const std::filesystem::path& path, const Options& options) {
-  return Database::State::open(Location::judged(platform::resolve_source(path)), options);
+  const auto resolve = options.read_only ? platform::resolve_source : platform::resolve_to_change;
+  return Database::State::open(Location::judged(resolve(path)), options);
 }
 
 std::filesystem::path resolve_links(const std::filesystem::path& path) {

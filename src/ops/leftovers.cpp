@@ -1,7 +1,9 @@
 // The files beside a database that may hold its erased rows.
 #include "api/state.h"
 #include "files/pending_file.h"
+#include "files/quorum_file.h"
 #include "files/side_names.h"
+#include "platform/trust.h"
 #include "wharf/files.h"
 
 namespace wharf {
@@ -23,6 +25,14 @@ std::vector<Leftover> find_leftovers(Database& database) {
     if (other == log_path(files.path()) ||
         std::ranges::any_of(std::array{"-commits-", "-wal-aside-", "-log-aside-", "-shm-aside-"}, is_called))
       found.push_back({other.text(), Leftover::Kind::other_log});
+  }
+  // A forced promotion that was killed. Only the relay's user can list its directory.
+  const platform::Path relays = relay_directory_of(files.path());
+  if (platform::trust_in(relays, files.path()) <= platform::Trust::none) return found;
+  for (const std::string& name :
+       {concat(fork_backup_name), concat(fork_backup_name, ".wharf-partial"), concat(fork_copy_name)}) {
+    if (const std::string path = concat(relays, "/", name); platform::owner_at(path))
+      found.push_back({path, Leftover::Kind::unfinished_copy});
   }
   return found;
 }

@@ -13,6 +13,9 @@ namespace wharf::platform {
 Path resolve_output(const std::string& path);  // Errc::not_found unless its directory exists
 Path resolve_input(const std::string& path);   // Errc::not_found unless the backup exists
 Path resolve_source(const std::string& path);  // for a database, which may be missing
+// The same, for one that is to be written. For root, this and resolve_output also refuse a link that others can rename, unless
+// they could change that file.
+Path resolve_to_change(const std::string& path);
 // The same check, for a path that has been resolved to `found`.
 void check_links(const std::string& path, const Path& found);
 

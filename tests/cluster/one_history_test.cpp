@@ -507,6 +507,16 @@ TEST_F(OneHistory, AFirstCopyAndTheRelaysFilesAreNoMoreOpenThanThePrimarysDataba
   }
 }
 
+TEST_F(OneHistory, AMembersMarksFollowAChmod) {
+  ASSERT_EQ(chmod(a_.path().c_str(), 0600), 0);
+  init_quorum();
+  a_.start();
+  a_.await_status(1, "role      primary");
+  ASSERT_EQ(chmod(a_.path().c_str(), 0660), 0);
+  await("the quorum file to follow",
+        [&] { return fs::status(quorum_file_path(a_.path()).text()).permissions() == fs::perms(0640); });
+}
+
 TEST_F(OneHistory, RootWritesNoKeyThroughAUsersLink) {
   if (geteuid() != 0) GTEST_SKIP() << "only root can give files away";
   const std::string link = directory_.file("link");

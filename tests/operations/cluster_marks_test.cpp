@@ -118,6 +118,14 @@ TEST_F(UsersMarks, AMarkCountsWhoeverOwnsThePresentFile) {
   for (const uid_t user : {root, bob}) as(user, [&] { expect_shut(); });
 }
 
+TEST_F(UsersMarks, AMarkCountsIfItsOwnerCouldReplaceTheFolder) {
+  mark_as(alice);
+  fs::remove(path_);
+  give(folder_, root, root, 0755);  // as `mkdir` leaves it
+  give(dir_.path(), alice, alice, 0755);
+  expect_shut();
+}
+
 TEST_F(UsersMarks, ARelayThatDoesNotOwnTheFileMarksAndUnmarksIt) {
   mark_as(bob);
   as(alice, [&] { expect_shut(); });

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "base/fail.h"
+#include "files/quorum_file.h"
 #include "operations/fixture.h"
 #include "wharf/diagnostics.h"
 
@@ -63,6 +64,18 @@ TEST_F(FilesForTools, LeftoversAreFoundAndTheLiveLogIsNone) {
     EXPECT_EQ(found[0].path, path_ + ".wharf-partial");
     EXPECT_EQ(found[0].kind, Leftover::Kind::unfinished_copy);
   }
+}
+
+TEST_F(FilesForTools, ACompactionNamesTheRowsThatAKilledForkHasLeft) {
+  Database database = Database::open(path_);
+  const fs::path relays = relay_directory_of(path_).text();
+  fs::create_directory(relays);
+  for (const std::string name : {"fork-backup", "fork-copy"}) {
+    write_file(relays / name, "rows");
+    EXPECT_THAT([&] { compact(database, {.pace = full_speed}); }, FailsWith(Errc::busy, "-relay/" + name));
+    fs::remove(relays / name);
+  }
+  EXPECT_NO_THROW(compact(database, {.pace = full_speed}));
 }
 
 TEST_F(FilesForTools, PagesAreFoundWithNoHeader) {

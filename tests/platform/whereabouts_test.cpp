@@ -98,6 +98,21 @@ TEST(Whereabouts, ADatabaseGetsTheRightsOfItsEmptyFileThatWasSetAside) {
   }
 }
 
+TEST(Whereabouts, ARestoredDatabaseIsAsPrivateAsItsEmptyFileThatWasSetAside) {
+  const TempDir dir;
+  const std::string path = dir.file("db-journal"), copy = dir.file("backup");
+  write_file(path, "");
+  fs::permissions(path, fs::perms(0600));
+  Database neighbour = Database::open(dir.file("db"));
+  ASSERT_FALSE(fs::exists(path));
+  backup(neighbour, copy);
+  fs::permissions(copy, fs::perms(0644));
+  const mode_t before = umask(022);
+  restore({copy}, path);
+  umask(before);
+  EXPECT_EQ(fs::status(path).permissions(), fs::perms(0600));
+}
+
 TEST(Whereabouts, ALateOpenerDoesNotSetAsideADatabaseThatHasSinceGotTheName) {
   for (const std::string_view pause : {"open.finds_sqlite_log", "open.moves_sqlite_log"}) {
     const TempDir dir;

@@ -9,6 +9,7 @@
 #include <climits>
 #include <cstdio>
 
+#include "platform/linux/ancestors.h"
 #include "platform/linux/at.h"
 #include "platform/linux/directory_key.h"
 #include "platform/linux/rights.h"
@@ -23,8 +24,8 @@ constexpr size_t judged_links_max = 40;
 
 struct statx owner_and_mode(int directory, const char* name, const std::string& path) {
   struct statx status {};
-  if (statx(directory, name, AT_EMPTY_PATH | AT_SYMLINK_NOFOLLOW, STATX_TYPE | STATX_MODE | STATX_UID,
-            &status) != 0)
+  if (statx(directory, name, AT_EMPTY_PATH | AT_SYMLINK_NOFOLLOW,
+            STATX_TYPE | STATX_MODE | STATX_UID | STATX_GID, &status) != 0)
     fail_with(errno, path, "inspect");
   return status;
 }
@@ -60,6 +61,22 @@ class Walk {
     if (DirectoryKey::of(At(found).directory) != DirectoryKey::of(directory_->descriptor()) ||
         name_ != found.name())
       fail(Errc::busy, path, "a symbolic link on the way to it was changed meanwhile; try again");
+  }
+
+  // Whoever owns a link, others may have given it its name. They must not so choose a file that they could not change themselves.
+  void refuse_renamed_links() const {
+    for (const auto& [renamer, place] : renamers_) {
+      const auto held = directories_only_around(directory_->descriptor(), place->descriptor());
+      std::vector<int> way(held.size());
+      std::ranges::transform(held, way.begin(), &Description::descriptor);
+      const std::shared_ptr<Description> file = open(directory_->descriptor(), name_.c_str(), O_NOFOLLOW);
+      if (could_change(renamer, file ? std::optional(file->descriptor()) : std::nullopt,
+                       directory_->descriptor(), way))
+        continue;
+      fail(Errc::invalid_argument, path_,
+           "goes through a symbolic link that other users can rename, to something that ",
+           "they may not change, and was left untouched; give the path that it leads to");
+    }
   }
 
   bool has_planted_link() const { return has_planted_link_; }
@@ -112,6 +129,10 @@ class Walk {
     if (is_unknown && is_shared(around)) refuse_link_of(status.stx_uid);
     const uint32_t owner = is_unknown ? 0 : status.stx_uid;
     has_planted_link_ |= may_have_planted(owner, around);
+    // A group that may write a directory is often one user's own. One that the directory passes on is a team.
+    if ((around.stx_mode & (S_ISVTX | S_IWOTH)) == S_IWOTH) renamers_.emplace_back(Maker(), directory_);
+    if ((around.stx_mode & (S_ISVTX | S_ISGID | S_IWGRP)) == (S_ISGID | S_IWGRP))
+      renamers_.emplace_back(Maker{.group = around.stx_gid}, directory_);
     std::string text(PATH_MAX, 0);
     const ssize_t size = readlinkat(entry.descriptor(), "", text.data(), text.size());
     if (size < 0 || ++links_ > judged_links_max) fail_with(size < 0 ? errno : ELOOP, path_, "resolve");
@@ -156,16 +177,24 @@ class Walk {
   fs::path name_;
   size_t links_ = 0;
   std::vector<uint32_t> must_own_end_;  // the owners of the links that nothing else justifies
+  std::vector<std::pair<Maker, std::shared_ptr<Description>>> renamers_;  // of each link, with its directory
   bool has_planted_link_ = false;
 };
 
 }  // namespace
 
-Path resolve_output(const std::string& path) {
+Path resolve_to_change(const std::string& path) {
   Path found = resolve_path(path);
+  if (At(found).directory == AT_FDCWD) return found;
+  const Walk walk(path, found);
+  if (geteuid() == 0) walk.refuse_renamed_links();
+  return found;
+}
+
+Path resolve_output(const std::string& path) {
+  Path found = resolve_to_change(path);
   if (At(found).directory == AT_FDCWD)
     fail(Errc::not_found, found, "its directory does not exist; create it, or check the path");
-  check_links(path, found);
   return found;
 }
 

@@ -381,6 +381,23 @@ Who entry_for(const Maker& maker, const AccessList& list_by_id) {
   return others;
 }
 
+// Whether they may write what has those rights, behind the `directories`. Whoever was given that right by name may be in any
+// group that the way demands. One who has it as anybody has must show that group.
+bool grants(const Rights& rights, const Maker& maker, std::span<const int> directories) {
+  if (maker.user == rights.uid) return true;
+  const AccessList granted = by_id(rights);
+  const Who as = entry_for(maker, granted);
+  const auto lets_in = [&](int directory) {
+    const AccessList list = by_id(rights_of(directory));
+    const Who own = entry_for(maker, list);
+    return std::ranges::any_of(list, [&](const auto& entry) {
+      const bool may_apply = as != others && own.first != ACL_USER && entry.first.first == ACL_GROUP;
+      return entry.second != 0 && (entry.first == own || may_apply);
+    });
+  };
+  return (granted.at(as) & ACL_WRITE) != 0 && std::ranges::all_of(directories, lets_in);
+}
+
 // What decides who may change a database: its file's rights, and its folder's unless only owners may replace files there.
 std::vector<Rights> rights_to_change(std::optional<int> main, int folder) {
   std::vector<Rights> all{rights_of(folder, ACL_WRITE | ACL_EXECUTE)};
@@ -391,22 +408,11 @@ std::vector<Rights> rights_to_change(std::optional<int> main, int folder) {
 
 }  // namespace
 
-// Whoever was given the right by name may be in any group that the way demands. One who has it as anybody has must show that group.
 bool could_change(const Maker& maker, std::optional<int> main, int folder, std::span<const int> directories) {
-  return std::ranges::any_of(rights_to_change(main, folder), [&](const Rights& rights) {
-    if (maker.user == rights.uid) return true;
-    const AccessList granted = by_id(rights);
-    const Who as = entry_for(maker, granted);
-    const auto lets_in = [&](int directory) {
-      const AccessList list = by_id(rights_of(directory));
-      const Who own = entry_for(maker, list);
-      return std::ranges::any_of(list, [&](const auto& entry) {
-        const bool may_apply = as != others && own.first != ACL_USER && entry.first.first == ACL_GROUP;
-        return entry.second != 0 && (entry.first == own || may_apply);
-      });
-    };
-    return (granted.at(as) & ACL_WRITE) != 0 && std::ranges::all_of(directories, lets_in);
-  });
+  const auto is_granted = [&](const Rights& rights) { return grants(rights, maker, directories); };
+  if (std::ranges::any_of(rights_to_change(main, folder), is_granted)) return true;
+  // They could put another folder in its place.
+  return directories.size() > 1 && could_change(maker, std::nullopt, directories[1], directories.subspan(1));
 }
 
 void copy_rights_with_proof(int main, int folder, std::span<const int> directories, int file,

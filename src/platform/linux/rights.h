@@ -36,6 +36,7 @@ struct Maker {
   std::optional<uint32_t> group{};
 };
 // Whether they could write or replace the `main` file in `folder`, to which they must come through the `directories`.
+// Those go outwards from the folder itself.
 bool could_change(const Maker& maker, std::optional<int> main, int folder, std::span<const int> directories);
 
 // Whether `owner`, that of a link in `directory`, may stand for a user whom our namespace does not map.

@@ -14,6 +14,10 @@ Path resolve_input(const std::string& path) {
   return path;
 }
 
+Path resolve_to_change(const std::string& path) {
+  return resolve_source(path);
+}
+
 Path resolve_source(const std::string& path) {
   return path;
 }
