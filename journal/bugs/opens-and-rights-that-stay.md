@@ -29,6 +29,9 @@ The drop-in's program asks for an exclusive lock on every byte, which Linux cann
 A new format could refuse those programs, name a lock file for writers in the header, and go by the main file's locks only when that file is missing. A salvage would then need write access, or have to start again after a change.
 That would move every lock of `attach/`, the door and the log. It was not built.
 
+It was weighed again for 0.9.0, whose files older programs do refuse. The hole would remain whenever the lock file is missing, which is so for every closed database that is one file, and that is the script's case.
+To create the lock file instead would bring back the second session beside a renamed or linked main file.
+
 ## A descriptor outlives a `chmod`
 
 `rights/open-descriptor-outlives-a-chmod`. Linux cannot take a descriptor back. A new log would not help, since the same reader can keep the main file open, and every row reaches that. Likewise a writer that has been shut out
