@@ -26,6 +26,7 @@ class Forwarding : public testing::Test {
     primary_ = Database::open(primary_path_, options_);
     table_ = standby().table("t");
     put(standby(), "k", "0");  // so its channel is open
+    get(primary());            // and so is the primary's own
   }
 
   HostPair& hosts() { return hosts_.value(); }
@@ -334,6 +335,29 @@ TEST_F(Forwarding, ASlowBodyIsNotStarvedByThePrimarysWriters) {
     });
   }
   EXPECT_EQ(get(standby()), std::to_string(rivals + 1));
+}
+
+TEST_F(Forwarding, NorIsOneThatTakesTheFirstRowOfAQueue) {
+  constexpr uint64_t length = 20;
+  put_rows(primary(), "jobs", numbered_rows(length, 1));
+  const Table jobs = primary().table("jobs");
+  const auto take_first = [&](Transaction& writes) {
+    for (const Row row : writes.scan(jobs)) return writes.erase(jobs, std::string(row.key));
+  };
+  const std::jthread rival([&](const std::stop_token& stop) {
+    for (uint64_t next = length; !stop.stop_requested(); ++next) {
+      primary().update([&](Transaction& writes) {
+        take_first(writes);
+        writes.put(jobs, key_of(next), "");
+      });
+    }
+  });
+  int runs = 0;
+  standby().update([&](Transaction& writes) {
+    ASSERT_LT(++runs, 60);
+    take_first(writes);
+    std::this_thread::sleep_for(30ms);
+  });
 }
 
 TEST_F(Forwarding, APlaceInLineHoldsUpOnlyOtherPlacesUntilItIsGranted) {

@@ -22,7 +22,6 @@ constexpr Nanos chained_body_max = 2 * platform::millisecond;
 constexpr uint32_t chainings_max = 4;  // for each request
 // A chain can rest on a request that waits for long at the primary. So after this many losses, every other try goes without.
 constexpr uint64_t losses_with_chains = 3;
-constexpr uint64_t losses_min = 8;  // before the timeout counts
 constexpr Nanos gathering_max = 2 * platform::millisecond;
 constexpr Nanos rewrite_nap = platform::millisecond;
 
@@ -100,7 +99,10 @@ class Forwarder {
     return commits && workspace_.writes().row_count() != 0 ? Ran::wrote : Ran::read;
   }
 
-  void add_reads() { request_.value().add_reads(workspace_); }
+  void add_reads() {
+    request_.value().add_reads(workspace_);
+    if (losses_ != 0) request_.value().add_courses(workspace_);  // for the claim that it may need
+  }
   void end_member(size_t bodies) {
     request_.value().add_writes(workspace_);
     note_keys(workspace_, touched_, written_);
@@ -197,7 +199,8 @@ class Forwarder {
     }
     if (count_ == 1) note_loss(workspace_, *sent);
     deadline_.check_interrupted(handle_.path(), "the next attempt");
-    if (++losses_ >= losses_min) deadline_.check(handle_.path(), "an attempt that no other commit defeats");
+    ++losses_;
+    deadline_.count_setback(body_time_, handle_.path(), "an attempt that no other commit defeats");
     chainings_ = 0;
     chain_.clear();
     if (may_chain()) chain_.gather(touched_, handle_.log().region()->log.indexed.point().commit);

@@ -19,6 +19,8 @@ constexpr std::array<uint8_t, static_cast<size_t>(StepKind::high_mark) + 1> fiel
     has_key | has_digest,              // point
     has_key | has_value | has_digest,  // range
     has_key | has_digest,              // rest
+    has_key | has_value,               // course
+    has_key,                           // open_course
     0,                                 // drop
     has_key,                           // create
     has_key | has_value,               // erase_range
@@ -74,6 +76,7 @@ bool has_table(Workspace& workspace, uint64_t table) {
 bool read_holds(Workspace& workspace, const Step& step, const DigestKey& key) {
   const View view = workspace.view();
   ReadSet& reads = workspace.reads();
+  if (step.is_course()) return true;
   if (step.kind == StepKind::has_table) return has_table(workspace, step.table) == (step.number != 0);
   if (step.kind == StepKind::listing)
     return digest_of_names(reads.listing.emplace(view.catalog.names(view.pages)), key) == step.digest;
@@ -204,6 +207,15 @@ void RequestWriter::add_reads(Workspace& workspace) {
   }
 }
 
+void RequestWriter::add_courses(Workspace& workspace) {
+  for (const auto& [table, keys] : workspace.reads().courses) {
+    if (keys.empty()) continue;
+    const StepKind kind = keys.end ? StepKind::course : StepKind::open_course;
+    add({.kind = kind, .table = table, .key = keys.begin, .value = keys.end.value_or("")},
+        workspace.handle().path());
+  }
+}
+
 // Drops come first, since their names may be given out again.
 void RequestWriter::add_writes(const Workspace& workspace) {
   const std::string& path = workspace.handle().path();
@@ -261,6 +273,7 @@ Replayed replay(Workspace& workspace, Bytes member, const DigestKey& key) {
 void list_reads(Bytes member, ReadSet& reads) {
   for (Steps steps(member); const Step* step = steps.next();) {
     if (step->reads_keys()) note(reads, *step);
+    if (step->is_course()) reads.add_course(step->table, step->keys());
     if (step->kind == StepKind::name) reads.add_name(step->key, step->number);
     if (step->kind == StepKind::listing) reads.listing.emplace();
   }

@@ -27,6 +27,8 @@ struct Step {
     point,        // key, digest
     range,        // key, value: its end, digest
     rest,         // key, digest: a range with no end
+    course,       // key, value: its end. A cursor's whole range, which only a claim covers
+    open_course,  // key: one with no end
     drop,         //
     create,       // key: its name
     erase_range,  // key, value: its end
@@ -39,9 +41,11 @@ struct Step {
 
   bool reads() const { return kind < Kind::drop; }
   bool reads_keys() const { return kind >= Kind::point && kind <= Kind::rest; }
+  bool is_course() const { return kind == Kind::course || kind == Kind::open_course; }
   bool writes_row() const { return kind >= Kind::put; }
   KeyRange keys() const {  // of a range
-    return {key, kind == Kind::range || kind == Kind::erase_range ? std::optional(value) : std::nullopt};
+    const bool has_end = kind == Kind::range || kind == Kind::course || kind == Kind::erase_range;
+    return {key, has_end ? std::optional(value) : std::nullopt};
   }
 
   Kind kind = Kind::end;
@@ -77,8 +81,9 @@ class RequestWriter {
  public:
   RequestWriter(const DigestKey& key, Bytes label);
 
-  // Both give Errc::limit_exceeded once the request is over limits::forwarded_bytes_max. The digests are of the workspace's view.
+  // All give Errc::limit_exceeded once the request is over limits::forwarded_bytes_max. The digests are of the workspace's view.
   void add_reads(Workspace& workspace);
+  void add_courses(Workspace& workspace);
   void add_writes(const Workspace& workspace);                        // and ends the member
   Bytes bytes() const { return Bytes(bytes_).substr(0, ended_at_); }  // of the members that have ended
 
