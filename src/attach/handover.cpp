@@ -167,18 +167,24 @@ bool Handover::try_fetch(platform::Nanos patience, const IsVouchedFor& is_vouche
   reached("open.unanswered");
   // One that shows no tripwire is the last resort, since the joiner must then read much of the file.
   std::optional<Holder> last_resort;
+  std::set<int>
+      blind;  // processes. Each look reads all their mappings, and their other handles would show no more
   const auto gives_it = [&](const Holder& holder) {
+    if (blind.contains(holder.process)) return false;
     return try_accept(Door::take_from(holder, main_.path()), is_vouched_for, [&](const File& memory) {
+      reached("open.looks_at_tripwire");
       const Tripwire::State seen = sometimes("open.sees_no_tripwire")
                                        ? Tripwire::State::unknown
                                        : Tripwire::look_in(holder.process, memory);
-      if (seen == Tripwire::State::unknown) last_resort = holder;
+      if (seen == Tripwire::State::unknown) blind.insert(last_resort.emplace(holder).process);
       return seen == Tripwire::State::unknown ? std::nullopt : std::optional(seen);
     });
   };
   // The program may have closed that descriptor, while the door's thread has another. Most of a crowd show no address.
   // And where locks cannot be parked, a dead member's child may keep its session from ending.
-  const auto has_it_elsewhere = [&](const Holder& holder) { return Door::search(holder, gives_it); };
+  const auto has_it_elsewhere = [&](const Holder& holder) {
+    return !blind.contains(holder.process) && Door::search(holder, gives_it);
+  };
   if (find_holder(gives_it) || find_holder(has_it_elsewhere)) return true;
   if (patience < patience_max) return false;
   if (main_.find_lock(member_bytes.offset, member_bytes.size, LockKind::shared) &&

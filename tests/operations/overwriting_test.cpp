@@ -145,6 +145,24 @@ TEST_F(Overwriting, ACopierThatWritesInPlaceIsNoticedByTheHeader) {
   expect_stopped_by(yesterday_, database, Copier::writes_in_place);
 }
 
+// A process that has given up root cannot read even its own page tables.
+TEST_F(Overwriting, ANewcomerLooksOnlyOnceAtAProcessThatShowsNoTripwire) {
+  Child child([&] {
+    std::vector<Database> handles;
+    while (handles.size() < 5) handles.push_back(Database::open(path_, {.use_socket = false}));
+    static std::atomic<int> tries, looks;
+    instrumented::always_choose("open.sees_no_tripwire");
+    instrumented::on_step([](std::string_view step) {
+      if (step == "open.unanswered") ++tries;
+      if (step == "open.looks_at_tripwire") ++looks;
+    });
+    handles.push_back(Database::open(path_, {.use_socket = false}));
+    EXPECT_GT(tries, 0);
+    EXPECT_EQ(looks, tries);
+  });
+  EXPECT_TRUE(child.succeeds());
+}
+
 // The older handles are paused, so nobody can tell it of the copy. They have left that page in the shared memory.
 TEST_F(Overwriting, ANewcomerBuildsOnNoPageThatTheCopyLacks) {
   const std::string key = key_of(250), neighbour = numbered_rows(500, 100, 2).at(key_of(251));
