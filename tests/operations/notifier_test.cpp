@@ -141,11 +141,13 @@ TEST_F(Notifying, ManyWaitsShareOneReadingOfTheLog) {
   db().checkpoint();
   const Position start = position();
   for (uint64_t wait = 0; wait < waits; ++wait) std::ignore = notifier_->expect_change(table_, {}, start);
-  const uint64_t before = times_reached("watch.reads_log");
+  const auto reads = std::make_shared<std::atomic<uint64_t>>();
+  instrumented::on_step([reads](std::string_view step) { *reads += step == "watch.reads_log" ? 1 : 0; });
   db().update([&](Transaction& writer) { writer.put(other, "key", ""); });
   const Position changed = set(key_of(1000), "new");
   for (uint64_t wait = 0; wait < waits; ++wait) EXPECT_EQ(await_event().change.position, changed);
-  EXPECT_LT(times_reached("watch.reads_log") - before, waits / 4);
+  EXPECT_GT(*reads, 0);
+  EXPECT_LT(*reads, waits / 4);
 }
 
 // Keys are long and differ late, so branches split often. Deferred commits give each round of looks many of them.
