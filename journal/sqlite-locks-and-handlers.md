@@ -57,4 +57,5 @@ SQLite's own timeout is still called inside the wait. No call tells the two apar
 
 A waiter that left the line after each try would starve behind those with timeouts. So it stays for as long as the line moves. With two such writers beside six others, they made 363 and 452 transactions, against 383 to 455, and none failed.
 
-SQL on rows shares the old way of calling handlers, and is not changed here.
+SQL on rows crashed and hung in the same programs. Its waits are for locks in the middle of a statement, and cannot be tried again from outside. So there the handler stays inside the wait, with this library's thread-local state put aside for other fibers.
+Ruby's exception is caught with `rb_protect`, which ends the wait as a refusal would, and goes on once the statement has ended. A `longjmp` out of a handler in C is still unsafe there.

@@ -8,6 +8,7 @@
 #include <cstdlib>
 #include <string_view>
 #include <thread>
+#include <utility>
 
 #include "common/allocator_probe.h"
 #include "common/shards.h"
@@ -117,6 +118,12 @@ WaitingForDisk::WaitingForDisk() noexcept {
 
 WaitingForDisk::~WaitingForDisk() {
   --waits_for_disk;
+}
+
+OutsideCalls::OutsideCalls() noexcept : depth_(std::exchange(call_depth, 0)) {}
+
+OutsideCalls::~OutsideCalls() {
+  call_depth = depth_;
 }
 
 // In a shared library each mention of a thread's variable is a call, so they are looked up once.

@@ -56,4 +56,17 @@ class InCall {
   int cancel_state_ = 0;
 };
 
+// For a callback that may switch to another fiber. While it lives, the thread's calls do not nest in those under way, which an
+// exit still waits for.
+class OutsideCalls {
+ public:
+  OutsideCalls() noexcept;
+  OutsideCalls(const OutsideCalls&) = delete;
+  OutsideCalls& operator=(const OutsideCalls&) = delete;
+  ~OutsideCalls();
+
+ private:
+  uint32_t depth_;
+};
+
 }  // namespace wharf

@@ -1,7 +1,8 @@
 // A connection's busy handler, as a source of time to wait in Wharf's line of writers.
 //
 // SQLite tells a VFS nothing of busy_timeout. But its handler sleeps through the VFS, so each sleep can be skipped, and
-// spent in the line instead. On a file that has pages, a program's own handler is called otherwise (programs_handler.h).
+// spent in the line instead. A program's own handler sleeps as it likes. On rows it keeps its place meanwhile, and a
+// file that has pages calls it between tries instead (programs_handler.h).
 #pragma once
 
 #include <chrono>
@@ -17,9 +18,11 @@ struct BusyHandler {
   // For the VFS's xSleep. False if this thread is to sleep after all.
   static bool skips_sleep(int microseconds);
 
-  // As SQLITE_FCNTL_BUSYHANDLER gives them.
+  void set(void* const* given);  // the argument of SQLITE_FCNTL_BUSYHANDLER
+
   int (*function)(void*) = nullptr;
   void* argument = nullptr;
+  int (*is_programs)(void* argument) = nullptr;  // if it may be
 };
 
 }  // namespace wharf::sqlite

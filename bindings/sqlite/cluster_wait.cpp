@@ -33,6 +33,10 @@ bool ClusterWait::charge() const {
   return handler_.charge(Clock::now() - paid_until_).has_value();
 }
 
+ClusterWait* ClusterWait::exchange_current(ClusterWait* next) {
+  return std::exchange(current, next);
+}
+
 bool ClusterWait::is_over() {
   if (current == nullptr || !current->is_in_cluster_) return false;
   const std::chrono::nanoseconds owed = Clock::now() - current->paid_until_;

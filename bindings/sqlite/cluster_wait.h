@@ -19,6 +19,7 @@ class ClusterWait {
   // SQLite tries again after SQLITE_BUSY, and would count this whole wait as one short try. False once the timeout is up.
   bool charge() const;
 
+  static ClusterWait* exchange_current(ClusterWait* next);
   static bool is_over();  // for Options::interrupted
 
  private:

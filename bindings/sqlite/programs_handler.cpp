@@ -8,7 +8,7 @@
 
 #include "api/for_bindings.h"
 #include "common/at_exit.h"
-#include "sqlite/global_lock.h"
+#include "sqlite/ruby.h"
 #include "sqlite/trial.h"
 
 namespace wharf::sqlite {

@@ -16,6 +16,7 @@ class WaitLimit {
   WaitLimit& operator=(const WaitLimit&) = delete;
   ~WaitLimit() { current_ = outer_; }
 
+  static WaitLimit* exchange_current(WaitLimit* next) { return std::exchange(current_, next); }
   static bool is_over() {
     return current_ != nullptr && current_->has_passed_();
   }  // for Options::interrupted

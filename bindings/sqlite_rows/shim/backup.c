@@ -118,6 +118,7 @@ int sqlite3_backup_step(sqlite3_backup* handle, int pages) {
   }
   sqlite3_mutex_leave(backup->to->db->mutex);
   sqlite3_mutex_leave(backup->from->db->mutex);
+  rows_resume_jump();
   return backup->code;
 }
 

@@ -7,6 +7,11 @@ static RowsStore* store_under(Btree* btree) {
   return store;
 }
 
+static int has_programs_handler(void* shared) {
+  const sqlite3* const db = ((BtShared*)shared)->db;
+  return db->busyHandler.xBusyHandler != NULL && db->busyTimeout == 0;
+}
+
 static int take_over(Btree* btree, RowsStore* store) {
   RowsFile* const file = sqlite3MallocZero(sizeof *file);
   RowsSession* const session = file != NULL ? session_join(btree->db) : NULL;
@@ -14,6 +19,7 @@ static int take_over(Btree* btree, RowsStore* store) {
   *file = (RowsFile){.btree = btree, .store = store, .session = session, .journal_mode = "delete"};
   btree->pRows = file;
   rows_on_pragma(store, answer_pragma, file);
+  rows_tell_handlers_by(store, has_programs_handler);
   sqlite3PagerSetJournalMode(sqlite3BtreePager(btree),
                              PAGER_JOURNALMODE_MEMORY);  // so it is in no super-journal
   return SQLITE_OK;

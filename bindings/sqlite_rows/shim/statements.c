@@ -37,9 +37,11 @@ static RowsSession* enter(sqlite3_stmt* statement) {
 
 static int leave(RowsSession* session, int code) {
   sqlite3* const db = session->db;
-  if (--session->depth == 0) session->running = NULL;
+  const bool is_outermost = --session->depth == 0;
+  if (is_outermost) session->running = NULL;
   session_leave(session);
   sqlite3_mutex_leave(db->mutex);
+  if (is_outermost) rows_resume_jump();
   return code;
 }
 

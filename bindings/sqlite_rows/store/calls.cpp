@@ -2,6 +2,7 @@
 #include "sqlite_rows/store/calls.h"
 
 #include "sqlite/errors.h"
+#include "sqlite/ruby.h"
 #include "sqlite_rows/store/opaque.h"
 #include "sqlite_rows/store/refusal.h"
 
@@ -44,6 +45,14 @@ Bytes bytes_at(const void* start, size_t size) {
 }
 
 }  // namespace
+
+void rows_tell_handlers_by(RowsStore* store, int (*is_programs)(void* argument)) {
+  store->busy_handler().is_programs = is_programs;
+}
+
+void rows_resume_jump() {
+  sqlite::resume_jump();
+}
 
 void rows_on_pragma(RowsStore* store, int (*answer)(void* context, char** words), void* context) {
   store->answer_pragma = answer;

@@ -25,6 +25,10 @@ enum { ROWS_CONTROL_STORE = 0x77686172 };
 enum { ROWS_CONTROL_MAKING_WHOLE = 0x77686173 };
 // The store's file passes SQLITE_FCNTL_PRAGMA on to this.
 void rows_on_pragma(RowsStore* store, int (*answer)(void* context, char** words), void* context);
+// It gets the argument of SQLITE_FCNTL_BUSYHANDLER, and says whether the connection's handler is the program's own.
+void rows_tell_handlers_by(RowsStore* store, int (*is_programs)(void* argument));
+// Ruby's exception in such a handler only ends the wait. This goes on with it, so call it last, and hold nothing.
+void rows_resume_jump(void);
 const char* rows_message(const RowsStore* store);
 
 // ---- Transactions ----

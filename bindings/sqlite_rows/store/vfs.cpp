@@ -47,7 +47,7 @@ int control(RowsStore& store, int operation, void* argument) {
       *static_cast<RowsStore**>(argument) = &store;
       return SQLITE_OK;
     case SQLITE_FCNTL_BUSYHANDLER:
-      std::memcpy(static_cast<void*>(&store.busy_handler()), argument, sizeof(sqlite::BusyHandler));
+      store.busy_handler().set(static_cast<void**>(argument));
       return SQLITE_OK;
     case SQLITE_FCNTL_PRAGMA:
       if (store.handle().answer_role(static_cast<char**>(argument))) return SQLITE_OK;
