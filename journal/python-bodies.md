@@ -20,4 +20,4 @@ The string is of a subclass of `str`, since Python 3.13 makes a code object's pl
 - **A thread, a timer, or a callback that finds the transaction indirectly.** Setting an event or writing a log line queues callbacks too, in Node as well. Such work gets an error when it uses the transaction.
 - **An eager task that has already failed.** It has finished, as has a call whose exception the body caught.
 
-A `with` block may span awaits, so the coroutines that its thread makes are not all its own. It is refused only for work that holds its transaction directly.
+A `with` block may span awaits, so the coroutines that its thread makes are not all its own. It is refused only for work that holds its transaction directly, or for a new task that has it in a context variable.

@@ -206,6 +206,11 @@ class Bodies(DatabaseTest):
         async def credit_later(txn: wharf.Transaction) -> None:
             credit(txn)
 
+        current: contextvars.ContextVar[wharf.Transaction] = contextvars.ContextVar("txn")
+
+        async def credit_current() -> None:
+            credit(current.get())
+
         def in_a_block(body: Callable[[wharf.Transaction], object]) -> None:
             with self.db.begin() as txn:
                 body(txn)
@@ -215,6 +220,7 @@ class Bodies(DatabaseTest):
             loose_ends: list[Callable[[wharf.Transaction], object]] = [
                 credit_later,
                 lambda txn: loop.create_task(credit_later(txn)),
+                lambda txn: (current.set(txn), loop.create_task(credit_current())),
                 lambda txn: loop.call_soon(credit, txn),
                 lambda txn: loop.call_soon(lambda: credit(txn)),
                 lambda txn: loop.call_soon(functools.partial(credit, txn)),

@@ -118,5 +118,7 @@ def refuse_queued(txn: object) -> None:
             work = get_coroutine()
             if type(work) is not CoroutineType or inspect.getcoroutinestate(work) != inspect.CORO_CREATED:
                 continue
+            if any(each is txn for each in handle._context.values()):
+                _refuse(work)
         if _is_given(work, txn) or any(each is txn for each in handle._args or ()):
             _refuse(work)
