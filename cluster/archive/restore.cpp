@@ -244,38 +244,50 @@ void await_archiver(Store& store, const RestoreRequest& request) {
   }
 }
 
+// A pruning removes log objects, and replaces one that begins before its oldest base.
+bool has_lost_log(Catalog& catalog) {
+  return std::ranges::any_of(catalog.logs(), [&](const LogObject& log) {
+    return log.is_damaged && !catalog.store().get(spelled(log.name));
+  });
+}
+
+// Nullopt if a pruning has overtaken that listing, unless it `is_last`.
+std::optional<Landmark> restore_listed(Catalog& catalog, const RestoreRequest& request, bool is_last) {
+  Store& store = catalog.store();
+  const auto is_overtaken = [&] { return !is_last && has_lost_log(catalog); };
+  Found found;
+  if (const std::optional<Error> error = caught([&] { found = find_goal(catalog, request.goal); },
+                                                Errc::not_found, Errc::corrupt, Errc::invalid_argument)) {
+    if (is_overtaken()) return std::nullopt;
+    throw Error(*error);
+  }
+  for (;;) {
+    const Path path = catalog.path_to(found.commit);
+    if (is_overtaken()) return std::nullopt;
+    if (path.bases.empty()) {
+      if (!is_last && catalog.damage().empty()) return std::nullopt;
+      fail_unreachable(catalog, request.goal, found);
+    }
+    try {
+      found.landmark.point = Attempt(store, request, path).run(request.goal, found.landmark.point);
+      for (const std::string& damage : catalog.damage()) request.log("did without " + damage);
+      return found.landmark;
+    } catch (const FoundDamage& damage) {
+      if (!is_last && !store.get(spelled(path.bases.back()->name))) return std::nullopt;
+      catalog.note_damage(*damage.is_damaged, damage.error);
+    }
+  }
+}
+
 }  // namespace
 
 Landmark restore(Store& store, const RestoreRequest& request) {
   check_is_archive(store);
   await_archiver(store, request);
-  std::optional<Catalog> catalog(store);
-  Found found = find_goal(*catalog, request.goal);
-  const bool wants_latest = request.goal.kind == Goal::Kind::latest;
-  const auto list_again = [&] {
-    catalog.emplace(store);
-    if (wants_latest) found = find_goal(*catalog, request.goal);  // a pruning may have passed the last one
-  };
-  for (int listings = 1;;) {
-    const Path path = catalog->path_to(found.commit);
-    if (path.bases.empty() && wants_latest && catalog->damage().empty() && ++listings <= listings_max) {
-      list_again();
-      continue;
-    }
-    if (path.bases.empty()) fail_unreachable(*catalog, request.goal, found);
-    try {
-      found.landmark.point = Attempt(store, request, path).run(request.goal, found.landmark.point);
-      for (const std::string& damage : catalog->damage()) request.log("did without " + damage);
-      return found.landmark;
-    } catch (const FoundDamage& damage) {
-      const auto is_gone = [&](const Path::Step& step) {
-        return &step.object->is_damaged == damage.is_damaged && !store.get(spelled(step.object->name));
-      };
-      const bool was_pruned =
-          (!store.get(spelled(path.bases.back()->name)) || std::ranges::any_of(path.steps, is_gone)) &&
-          ++listings <= listings_max;
-      was_pruned ? list_again() : catalog->note_damage(*damage.is_damaged, damage.error);
-    }
+  for (int listings = 1;; ++listings) {
+    Catalog catalog(store);
+    if (const std::optional<Landmark> restored = restore_listed(catalog, request, listings == listings_max))
+      return *restored;
   }
 }
 

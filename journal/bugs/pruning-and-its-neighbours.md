@@ -5,7 +5,7 @@
 | how it showed | cause | fix | test |
 |---|---|---|---|
 | A stopping archiver exited with 5, without its last commits | A pruning removed the empty folder that the archiver had just seen. One with a fast clock could remove its partial file | `Folder::put` begins again | `Archive.InAFolderAWriteOutlasts…` |
-| Erased rows outlived `prune --keep 0s`, in silence | A paused archiver's object began before the new base, and ended after it | Pruning rewrites such an object from the base on. A restore that misses an object lists again | `Pruning.CutsErasedRows…` |
+| Erased rows outlived `prune --keep 0s`, in silence | A paused archiver's object began before the new base, and ended after it | Pruning rewrites such an object from the base on. A restore that misses an object lists again | `PruningAnObjectThatReachesPastTheBase.*` |
 | A pruner with a fast clock broke a running restore | Holds lapsed by dates | A hold carries its holder's uptime and the odometer | `SetClock.OfAPrunerNeither…` |
 | An idle moment of the period was lost | A base was dated later than the commit that it stood for | It is dated as the head is | `Pruning.KeepsAnIdleMoment…` |
 | The status vouched for a database that had been replaced | It named no database | It has the database's id | `Archive.StatusVouchesFor…` |

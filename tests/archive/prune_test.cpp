@@ -1,3 +1,5 @@
+#include <mutex>
+
 #include "archive/restore.h"
 #include "archive/upkeep.h"
 #include "fixture.h"
@@ -102,32 +104,79 @@ TEST_F(Pruning, ExpiresErasedRowsAfterACompactionAndABase) {
   expect_restores("latest", State(database()));
 }
 
-TEST_F(Pruning, CutsErasedRowsFromAnObjectThatReachesPastTheBase) {
-  const std::string secret = "a secret that must go";
-  const std::string before = directory_.file("before");
-  const Table people = database().table("people");
-  take_base();
-  fs::copy(place_, before, fs::copy_options::recursive);
-  database().update([&](Transaction& change) { change.put(people, "Ada", secret); });
-  database().update([&](Transaction& change) { change.erase(people, "Ada"); });
-  EXPECT_TRUE(caught([&] { compact(database()); }, Errc::busy));  // since the archive is behind
-  take_base();
-  const State based(database());
-  // As an archiver that was paused after reading the head sees it.
-  for (const char* folder : {"/head", "/log"}) {
-    fs::remove_all(place_ + folder);
-    fs::copy(before + folder, place_ + folder, fs::copy_options::recursive);
+class PruningAnObjectThatReachesPastTheBase : public Pruning {
+ protected:
+  static constexpr const char* secret = "a secret that must go";
+
+  PruningAnObjectThatReachesPastTheBase() {
+    const std::string before = directory_.file("before");
+    const Table people = database().table("people");
+    take_base();
+    fs::copy(place_, before, fs::copy_options::recursive);
+    database().update([&](Transaction& change) { change.put(people, "Ada", secret); });
+    database().update([&](Transaction& change) { change.erase(people, "Ada"); });
+    EXPECT_TRUE(caught([&] { compact(database()); }, Errc::busy));  // since the archive is behind
+    take_base();
+    states_ = {State(database())};
+    // As an archiver that was paused after reading the head sees it.
+    for (const char* folder : {"/head", "/log"}) {
+      fs::remove_all(place_ + folder);
+      fs::copy(before + folder, place_ + folder, fs::copy_options::recursive);
+    }
+    states_.push_back(write());
+    Relay(path_, place_).stop();
   }
-  const State last = write();
-  Relay(path_, place_).stop();
+};
+
+// Has a pruning run just before one of its calls.
+class Overtaken final : public Store {
+ public:
+  Overtaken(Store& store, int calls) : Store(store.place()), store_(store), calls_(calls) {}
+
+  void put(const std::string& name, ByteSpan bytes) override { next().put(name, bytes); }
+  std::optional<std::string> get(const std::string& name) override { return next().get(name); }
+  void remove(const std::vector<std::string>& names) override { next().remove(names); }
+  std::vector<Listed> list(const std::string& folder) override { return next().list(folder); }
+  bool has_pruned() const { return calls_ < 0; }
+
+ private:
+  Store& next() {
+    const std::lock_guard lock(mutex_);
+    if (calls_-- == 0) prune(store_, std::chrono::milliseconds(0), false);
+    return store_;
+  }
+
+  Store& store_;
+  std::mutex mutex_;
+  int calls_;
+};
+
+TEST_F(PruningAnObjectThatReachesPastTheBase, BreaksNoRestoreAtAnyStep) {
+  const std::string whole = directory_.file("whole");
+  fs::copy(place_, whole, fs::copy_options::recursive);
+  for (const std::string& goal : {std::string("latest"), states_.back().point}) {
+    for (int calls = 0;; ++calls) {
+      fs::remove_all(place_);
+      fs::copy(whole, place_, fs::copy_options::recursive);
+      fs::remove(restored_);
+      Overtaken store(*store_, calls);
+      restore(store,
+              {.target = restored_, .goal = parse_goal(goal), .log = [](const std::string& /*line*/) {}});
+      Snapshot snapshot = Database::open(restored_).snapshot();
+      ASSERT_EQ(digest_of_rows(snapshot), states_.back().rows) << calls;
+      if (!store.has_pruned()) break;
+    }
+  }
+}
+
+TEST_F(PruningAnObjectThatReachesPastTheBase, CutsItsErasedRows) {
   for (const std::string& file : files_in("log")) fs::permissions(file, fs::perms{0640});
   EXPECT_TRUE(is_stored(secret));
   EXPECT_THAT(expect_command({"archive", "prune", place_, "--keep", "0s"}, 0), Not(HasSubstr("stay")));
   EXPECT_FALSE(is_stored(secret));
   for (const std::string& file : files_in("log")) EXPECT_EQ(fs::status(file).permissions(), fs::perms{0640});
   expect_command({"archive", "verify", place_}, 0);
-  expect_restores(based);
-  expect_restores(last);
+  for (const State& state : states_) expect_restores(state);
 }
 
 TEST_F(Pruning, KeepsAnIdleMomentThatOnlyTheNewestBaseAnswersFor) {
