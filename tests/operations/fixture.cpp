@@ -87,13 +87,14 @@ void tear_log_at(const std::string& log, uint64_t offset, uint32_t segment_bytes
 
 // A handle that is open may finish a checkpoint in the background, and then reuse log that the copy needs.
 void copy_database(const std::string& from, const std::string& to) {
-  do {
+  ASSERT_TRUE(eventually([&] {
     for (const char* suffix :
          {"-note", "", "-commits"}) {  // so that no file knows of more than the log holds
       fs::remove(to + suffix);
       if (fs::exists(from + suffix)) write_file(to + suffix, read_file(from + suffix));
     }
-  } while (fs::exists(from) && read_file(from) != read_file(to));
+    return !fs::exists(from) || read_file(from) == read_file(to);
+  }));
 }
 
 std::string memory_path(const std::string& path) {

@@ -643,6 +643,7 @@ TEST_F(Forwarding, AWatchFromACommitMissesNoLaterOneThatCameWithIt) {
   asking.get();
   answering.get();
   EXPECT_LT(first, second);
+  EXPECT_EQ(first % 2, 0U);
   EXPECT_TRUE(is_told(first, "answer"));
 
   // With no verdict, a commit is found in a snapshot that has later ones too.

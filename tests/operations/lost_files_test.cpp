@@ -2,6 +2,7 @@
 #include "base/fail.h"
 #include "operations/fixture.h"
 #include "support/handle_of.h"
+#include "wharf/feed.h"
 
 namespace wharf::test {
 namespace {
@@ -101,6 +102,13 @@ TEST_P(LostFiles, OtherReadsGoOnButVouchForNoTicket) {
   EXPECT_THAT([&] { return reader.snapshot(Freshness::at_least(ticket)); }, is_refused());
   EXPECT_THAT([&] { return reader.snapshot(Freshness::latest()); }, is_refused());
   EXPECT_THAT([&] { reader.wait(ticket); }, FailsWith(Errc::outcome_unknown, "open the database again"));
+}
+
+TEST_P(LostFiles, NoConsumerOfTheFeedGetsIt) {
+  Database consumer = Database::open(path_, {.read_only = true});
+  Feed feed = consumer.feed(enable_feed(db()));
+  bill_in_doubt();
+  EXPECT_THAT([&] { return feed.next(); }, is_refused());
 }
 
 TEST_P(LostFiles, ACloseBesideAnotherHandleDoesNotVouchForADeferredCommit) {

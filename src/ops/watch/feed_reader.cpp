@@ -5,6 +5,7 @@
 #include "api/state.h"
 #include "base/hooks.h"
 #include "feed/events.h"
+#include "handle/settle.h"
 #include "ops/watch/feed_points.h"
 #include "wharf/operations.h"
 
@@ -51,6 +52,8 @@ struct [[gnu::visibility("hidden")]] Feed::State {
   // A volume's mark is the last commit of the one before, so what follows a commit is never in a later volume alone.
   void look() {
     const txn::Engine::WorkspacePtr snapshot = ops::look_at_feed(engine());
+    // A consumer acts on each commit for good, so it gets none that the next open may lack.
+    settle_read(engine().handle(), nullptr, snapshot->position(), engine().handle().deadline());
     PageReader& pages = snapshot->lane();
     const feed::Volume volume = volume_after(pages, commit.point.number);
     check_anchor(pages, volume);

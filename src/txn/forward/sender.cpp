@@ -143,7 +143,7 @@ class Post {
     // knows that it may have missed some.
     const auto position_of = [&](uint64_t token) {
       const bool is_last = commit_in_token(token, reader_.lane().point().epoch) == end.commit;
-      return number_of(end.position) - (is_last ? 0 : 1);
+      return number_of(end.position) - (is_last ? 0 : 2);  // only tokens are odd
     };
     for (const size_t most = said ? std::min<size_t>(said->verdict.committed, members) : members;;) {
       if (tickets.size() == most) return true;
