@@ -47,6 +47,10 @@ Role presumed_role(Database& database) {
   return role_of(Database::State::engine_behind(database).handle().log()).role;
 }
 
+uint64_t skip_upkeep(Database& database, uint64_t commit) {
+  return Database::State::engine_behind(database).cleanup().skip_chunks(commit);
+}
+
 bool has_exclusive_transaction(Database& database) {
   return ExclusiveGate::holder(Database::State::engine_behind(database).handle().log().region()).has_value();
 }

@@ -70,6 +70,11 @@ struct DataVersion {
   bool operator==(const DataVersion&) const = default;
 };
 DataVersion data_version_of(const Snapshot& snapshot);
+// Goes on from that commit's number, past the engine's own commits, which change no row. It knows only this handle's recent ones.
+uint64_t skip_upkeep(Database& database, uint64_t commit);
+
+// How many notes a transaction keeps of what it has read. Each takes about 200 bytes.
+size_t count_read_notes(const Snapshot& snapshot);
 
 // How many rows the cursor's range has. It goes leaf by leaf where it can, and calls `go_on` now and then, which may throw.
 uint64_t count_rows(Cursor& cursor, const std::function<void()>& go_on);

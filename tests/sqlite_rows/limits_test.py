@@ -1,13 +1,15 @@
 """Whatever rows cannot do is refused with its cause and the way round it, and commits nothing."""
 
+import os
 import signal
 import sqlite3
 import subprocess
 import sys
 import time
 import unittest
+from pathlib import Path
 
-from support import Case, one, rows
+from support import Case, once_inside, one, rows
 
 
 class Limits(Case):
@@ -73,6 +75,63 @@ class Limits(Case):
         self.assertEqual(rows(self.rival, "SELECT count(*), sum(a) FROM t"), [(300000, -45000150000)])
         self.assertEqual(one(self.rival, "PRAGMA integrity_check"), "ok")
 
+    def add_links(self) -> str:
+        """Returns a query that looks up each row."""
+        self.db.executescript("""CREATE TABLE t(id INTEGER PRIMARY KEY, next); CREATE TABLE other(a);
+            WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 600000)
+            INSERT INTO t SELECT i, i + 1 FROM n""")
+        return "SELECT count(b.next) FROM t a JOIN t b ON b.id = a.next"
+
+    def test_so_does_one_that_has_written_and_then_reads_a_huge_amount(self) -> None:
+        query = self.add_links()
+        self.db.executescript("BEGIN; INSERT INTO other VALUES(1)")
+        self.assertEqual(one(self.db, query), 599999)
+        self.assertEqual(one(self.db, query.replace("b.id = a.next", "b.id = -a.next")), 0)
+        self.fails("SQLITE_BUSY", self.rival, "BEGIN EXCLUSIVE")
+        self.db.commit()
+        self.assertEqual(rows(self.rival, "SELECT * FROM other"), [(1,)])
+
+    def test_autoincrement_uses_no_id_again_once_that_has_moved_its_view(self) -> None:
+        query = self.add_links()
+        self.db.executescript("""PRAGMA wharf_writers = many;
+                                 CREATE TABLE job(id INTEGER PRIMARY KEY AUTOINCREMENT, a);
+                                 INSERT INTO job DEFAULT VALUES""")
+        slow = f"({query}) + ({query.replace('b.id = a.next', 'b.id = -a.next')})"
+        for named, last in ("NULL", 4), (5, 6):
+            once_inside(self.db, lambda: self.rival.executescript(
+                "INSERT INTO job(a) VALUES('brief'), ('brief'); DELETE FROM job WHERE a = 'brief'"))
+            self.db.execute(f"INSERT INTO job VALUES({named}, {slow})")
+            self.assertEqual(one(self.rival, "SELECT seq FROM sqlite_sequence"), last)
+        self.assertEqual(rows(self.rival, "SELECT id FROM job"), [(1,), (4,), (5,)])
+
+    def test_one_that_only_reads_as_much_becomes_a_snapshot(self) -> None:
+        query = self.add_links()
+        self.db.execute("BEGIN")
+        self.assertEqual(one(self.db, query), 599999)
+        self.db.execute("INSERT INTO other VALUES(1)")
+        self.db.commit()
+        self.db.execute("BEGIN")
+        self.assertEqual(one(self.db, query), 599999)
+        self.rival.execute("DELETE FROM t WHERE id = 599999")
+        self.assertEqual(one(self.db, query), 599999)
+        self.fails("SQLITE_BUSY_SNAPSHOT", self.db, "INSERT INTO other VALUES(2)")
+        self.db.commit()
+        self.assertEqual(rows(self.rival, "SELECT * FROM other"), [(1,)])
+
+    def test_a_query_takes_no_memory_for_each_row_that_it_looks_up(self) -> None:
+        self.db.executescript("CREATE TABLE t(id INTEGER PRIMARY KEY); INSERT INTO t VALUES(1)")
+
+        def growth(db: sqlite3.Connection) -> int:
+            db.create_function("resident", 0, lambda: int(Path("/proc/self/statm").read_text().split()[1]))
+            (early,), (late,) = rows(db, """
+                WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 1200000)
+                SELECT resident() FROM n LEFT JOIN t ON id = i WHERE (i + ifnull(id, 0)) % 600000 = 0""")
+            return max(late - early, 0) * os.sysconf("SC_PAGE_SIZE")
+
+        self.rival.execute("PRAGMA query_only = ON")
+        of_a_snapshot = growth(self.rival)
+        self.assertLess(growth(self.db), of_a_snapshot + (40 << 20))
+
     def test_a_large_commit_may_take_longer_than_the_busy_timeout(self) -> None:
         self.db.execute("CREATE TABLE t(a)")
         program = f"""import sqlite3; db = sqlite3.connect({str(self.path)!r}, timeout=0)
@@ -97,6 +156,15 @@ print(flush=True); db.commit()"""
         self.assertEqual(
             one(self.db, "PRAGMA page_count") * one(self.db, "PRAGMA page_size"), self.path.stat().st_size)
         self.assertEqual(rows(self.db, "PRAGMA database_list")[0][2], str(self.path))
+
+    def test_those_that_name_no_database_reach_an_attached_file_of_sqlites_own(self) -> None:
+        self.connect("own.db", "vfs=unix").execute("CREATE TABLE t(a)")
+        self.db.execute("ATTACH ? AS own", (str(self.folder / "own.db"),))
+        for pragma, value, answer in ("journal_mode", "WAL", "wal"), ("secure_delete", "FAST", 2):
+            rows(self.db, f"PRAGMA main.{pragma} = {value}")
+            self.assertNotEqual(one(self.db, f"PRAGMA own.{pragma}"), answer)
+            self.assertEqual(len(rows(self.db, f"PRAGMA {pragma} = {value}")), 1)
+            self.assertEqual(one(self.db, f"PRAGMA own.{pragma}"), answer)
 
     def edit_schema(self, old: str, new: str) -> sqlite3.Connection:
         self.db.execute("PRAGMA writable_schema=ON")

@@ -707,6 +707,23 @@ class Hazards(Accounts):
         self.add(self.rival, 3, 10)
         self.assertEqual(query.fetchall(), [(100,), (100,), (101,)])
 
+    def test_the_engines_own_commits_are_no_conflict_and_no_new_data(self) -> None:
+        fill = """INSERT INTO work WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 2000)
+                  SELECT i FROM n"""
+        self.db.executescript(f"CREATE TABLE work(a); {fill}")
+        version = one(self.db, "PRAGMA data_version")
+        query = self.db.execute("SELECT * FROM account")
+        for _ in range(3):
+            self.db.executescript(f"BEGIN; DELETE FROM work; {fill}; COMMIT")
+        query.close()
+        self.assertEqual(one(self.db, "PRAGMA data_version"), version)
+
+        query = self.db.execute("SELECT * FROM account")
+        self.db.execute("DELETE FROM work")
+        self.add(self.rival, 1, 10)
+        self.fails(REFUSED, self.db, fill)
+        query.close()
+
     def test_a_query_that_outlives_a_rollback_keeps_its_view_and_holds_up_nobody(self) -> None:
         self.db.executescript("BEGIN IMMEDIATE; UPDATE account SET balance = 0 WHERE id = 3")
         query = self.db.execute("SELECT balance FROM account")

@@ -17,6 +17,18 @@ static int end_program(RowsFile* file, char** words) {
   return answer_with(words, SQLITE_OK, sqlite3_mprintf("%s", words[1]));
 }
 
+static void set_others_journal_mode(sqlite3* db, int mode) {
+  Vdbe* const program = sqlite3GetVdbe(db->pParse);
+  enum { UNUSED = 2 };  // a register, which SQLite has set aside for every pragma
+  for (int schema = 1; schema < db->nDb; ++schema) {
+    RowsFile* const other = file_of(db->aDb[schema].pBt);
+    if (other != NULL) other->journal_mode = sqlite3JournalModename(mode);
+    if (other != NULL || db->aDb[schema].pBt == NULL) continue;
+    sqlite3VdbeUsesBtree(program, schema);
+    sqlite3VdbeAddOp3(program, OP_JournalMode, schema, UNUSED, mode);
+  }
+}
+
 // Programs set it by habit, and some check the answer. SQLite takes the first mode that the value abbreviates.
 static int answer_journal_mode(RowsFile* file, char** words) {
   const char* const value = words[2];
@@ -24,6 +36,7 @@ static int answer_journal_mode(RowsFile* file, char** words) {
   for (int index = 0; value != NULL && (mode = sqlite3JournalModename(index)) != NULL; ++index) {
     if (sqlite3StrNICmp(value, mode, sqlite3Strlen30(value)) != 0) continue;
     file->journal_mode = mode;
+    if (file->session->is_pragma_for_all) set_others_journal_mode(file->session->db, index);
     break;
   }
   return answer_with(words, SQLITE_OK, sqlite3_mprintf("%s", file->journal_mode));
@@ -61,6 +74,15 @@ static int answer_number(RowsFile* file, char** words, i64 number) {
   return end_program(file, words);
 }
 
+// The b-tree under the rows takes it too, since files that are attached later get the main one's.
+static int answer_secure_delete(RowsFile* file, char** words) {
+  const sqlite3* const db = file->session->db;
+  const char* const value = words[2];
+  for (int schema = 0; value != NULL && file->session->is_pragma_for_all && schema < db->nDb; ++schema)
+    sqlite3BtreeSecureDelete(db->aDb[schema].pBt, is_word(value, "fast") ? 2 : sqlite3GetBoolean(value, 0));
+  return answer_number(file, words, 0);
+}
+
 // Programs multiply it by the page size, to learn how large the file is.
 static int answer_page_count(RowsFile* file, char** words) {
   i64 size = 0;
@@ -83,7 +105,7 @@ int answer_pragma(void* context, char** words) {
   if (is_word(name, "page_count")) return answer_page_count(file, words);
   // Neither would be true: others are not locked out, and the file keeps old versions until it is compacted.
   if (is_word(name, "locking_mode")) return answer_with(words, SQLITE_OK, sqlite3_mprintf("normal"));
-  if (is_word(name, "secure_delete")) return answer_number(file, words, 0);
+  if (is_word(name, "secure_delete")) return answer_secure_delete(file, words);
   if (is_word(name, "max_page_count") && value != NULL)
     return answer_with(
         words, SQLITE_ERROR,

@@ -50,8 +50,9 @@ int rows_choose_rowid(Vdbe* statement, const Op* op, BtCursor* cursor, i64* rowi
   int64_t chosen = 0;
   int has_chosen = false;
   const int64_t least = floor != NULL ? floor->u.i : 0;
-  *code = checked(file, rows_next_rowid(file->store, cursor->pgnoRoot, floor != NULL ? &least : NULL, &chosen,
-                                        &has_chosen));
+  const char* const name = floor != NULL ? floor[-1].z : NULL;  // the register before it
+  *code = checked(file, rows_next_rowid(file->store, cursor->pgnoRoot, floor != NULL ? &least : NULL, name,
+                                        &chosen, &has_chosen));
   if (*code != SQLITE_OK || !has_chosen) return *code != SQLITE_OK;
   *rowid = chosen;
   if (floor != NULL) floor->u.i = MAX(least, chosen);  // a replay may get an id that others have passed since

@@ -53,6 +53,7 @@ void sqlite3Pragma(Parse* parse, Token* first, Token* second, Token* value, int 
     if (sets) note_new_settings(db);
     if (sets && is_in_replay(db->pRows)) return sqlite3ErrorMsg(parse, "this pragma cannot be replayed");
   }
+  if (db->pRows != NULL) db->pRows->is_pragma_for_all = second->n == 0;
   NATIVE(sqlite3Pragma)(parse, first, second, value, is_negative);
 }
 

@@ -73,6 +73,8 @@ struct
   uint32_t writes;          // counts the calls that may have changed what a query would find
   bool keeps_result;        // of the statement that is being stepped (returning.c)
 
+  bool is_pragma_for_all;  // the one that is being prepared names no database
+
   RowsFile* sequence_file;  // where the running statement has AUTOINCREMENT, if it has
 
   RowsLog* log;

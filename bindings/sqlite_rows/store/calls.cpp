@@ -36,6 +36,10 @@ int guarded(RowsStore& store, const auto& call) {
   return guarded_as_it_is(store, [&] { store.store_patches(), call(); });
 }
 
+int guarded_read(RowsCursor& cursor, const auto& read) {
+  return guarded(cursor.owner, [&] { cursor.owner.count_read(), read(); });
+}
+
 int guarded_write(RowsCursor& cursor, const auto& write) {
   return guarded(cursor.owner, [&] { cursor.owner.count_write(), write(); });
 }
@@ -141,10 +145,12 @@ int rows_is_steady(RowsStore* store) {
   return is_steady ? 1 : 0;
 }
 
-int rows_next_rowid(RowsStore* store, uint32_t tree, const int64_t* floor, int64_t* rowid, int* has_chosen) {
+int rows_next_rowid(RowsStore* store, uint32_t tree, const int64_t* floor, const char* name, int64_t* rowid,
+                    int* has_chosen) {
   return guarded(*store, [&] {
     const std::optional<int64_t> next = store->rowids().next(
-        store->tree_to_write(tree, 0).table, floor != nullptr ? std::optional(*floor) : std::nullopt);
+        store->tree_to_write(tree, 0).table,
+        floor != nullptr ? std::optional(store->rowids().current_floor(name, *floor)) : std::nullopt);
     *rowid = next.value_or(0);
     *has_chosen = next ? 1 : 0;
   });
@@ -230,23 +236,23 @@ const RowsPosition* rows_position(const RowsCursor* cursor) {
 }
 
 int rows_seek_rowid(RowsCursor* cursor, int64_t rowid) {
-  return guarded(cursor->owner, [&] { cursor->seek_rowid(rowid); });
+  return guarded_read(*cursor, [&] { cursor->seek_rowid(rowid); });
 }
 
 int rows_seek_key(RowsCursor* cursor, const RowsValue* values, size_t count, RowsSeek seek, int only_matches,
                   size_t* compared) {
-  return guarded(cursor->owner, [&] {
+  return guarded_read(*cursor, [&] {
     *compared = cursor->seek_key({values, count}, seek, only_matches != 0);
   });
 }
 
 int rows_seek_edge(RowsCursor* cursor, int is_last) {
-  return guarded(cursor->owner, [&] { cursor->seek_edge(is_last != 0); });
+  return guarded_read(*cursor, [&] { cursor->seek_edge(is_last != 0); });
 }
 
 int rows_step(RowsCursor* cursor, int is_backward) {
   if (cursor->try_step(is_backward != 0)) return SQLITE_OK;
-  return guarded(cursor->owner, [&] { cursor->step(is_backward != 0); });
+  return guarded_read(*cursor, [&] { cursor->step(is_backward != 0); });
 }
 
 int rows_restore(RowsCursor* cursor) {

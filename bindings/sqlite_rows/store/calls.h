@@ -73,8 +73,9 @@ int rows_is_steady(RowsStore* store);
 
 // ---- Rowids. See rowids.h ----
 
-// `floor` is AUTOINCREMENT's, or null. It chooses none if the table has the highest that there is.
-int rows_next_rowid(RowsStore* store, uint32_t tree, const int64_t* floor, int64_t* rowid, int* has_chosen);
+// `floor` is AUTOINCREMENT's for the table called `name`, or both are null. It chooses none if the table has the highest that there is.
+int rows_next_rowid(RowsStore* store, uint32_t tree, const int64_t* floor, const char* name, int64_t* rowid,
+                    int* has_chosen);
 int rows_has_drawn_in_order(RowsStore* store);
 // Before each cursor on sqlite_sequence is used, and before AUTOINCREMENT writes a row of it.
 int rows_open_sequences(RowsStore* store, uint32_t tree, int is_autoincrement);

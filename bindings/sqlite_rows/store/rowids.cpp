@@ -181,6 +181,33 @@ std::optional<int64_t> Rowids::next(Table table, std::optional<int64_t> floor) {
   return last == INT64_MAX ? std::nullopt : std::optional(last + 1);
 }
 
+std::map<std::string, std::optional<std::string>> Rowids::committed_sequences() {
+  std::map<std::string, std::optional<std::string>> records;
+  for (const Row row : view_.writer().scan(sequences_.value(), all_entries())) records[std::string(row.key)];
+  for (auto& [key, record] : records) record = view_.writer().get_committed(*sequences_, key);
+  return records;
+}
+
+// The commit merges each row that has changed, as it does those that were written before the move.
+void Rowids::across_move(const std::function<void()>& move) {
+  if (!is_many_ || is_revealed_ || !sequences_) return move();
+  auto before = committed_sequences();
+  move();
+  const bool was_spoilt = std::exchange(is_spoilt_, true);  // should it throw
+  for (const auto& [key, record] : committed_sequences()) {
+    if (record == before[key]) continue;
+    written_.try_emplace(key, before[key]);
+    if (const std::optional<Sequence> sequence = sequence_in(record))
+      risen_[sequence->table] = sequence->number;
+  }
+  is_spoilt_ = was_spoilt;
+}
+
+int64_t Rowids::current_floor(const char* table, int64_t floor) const {
+  const auto risen = risen_.empty() ? risen_.end() : risen_.find(table);
+  return risen != risen_.end() ? std::max(floor, risen->second) : floor;
+}
+
 void Rowids::open_sequences(Table table) {
   sequences_ = table;
   if (!is_revealed_) view_.writer().treat_reads(table, is_many_ ? Reads::unnoted : Reads::hidden);

@@ -8,6 +8,7 @@
 // a program names might be one that another has drawn, and be deleted before that one commits. So it leaves a stamp, which that one reads. So does every id in a quorum, where other hosts may write.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -23,11 +24,17 @@ class Rowids {
 
   // A replay gets the same ids again where it can, since the program may have seen them.
   void begin(bool is_many, uint64_t schema_stamp, bool is_replay, bool has_kept_locks);
-  void mark() { used_at_mark_ = used_; }
+  void mark() {
+    used_at_mark_ = used_;
+    risen_.clear();
+  }
   void retract();
 
   // Nullopt if the table has the highest rowid that there is. `floor` is AUTOINCREMENT's.
   std::optional<int64_t> next(Table table, std::optional<int64_t> floor);
+  // For a `move` of the view in the middle of a statement, which may have read its floor unchecked.
+  void across_move(const std::function<void()>& move);
+  int64_t current_floor(const char* table, int64_t floor) const;
   bool has_drawn_in_order() const { return has_drawn_in_order_; }
 
   // Before AUTOINCREMENT reads or writes that table, and before it writes that row.
@@ -51,6 +58,7 @@ class Rowids {
   std::optional<int64_t> last_rowid(Table table, InteractiveTransaction::Reads treatment);
   std::optional<int64_t> draw(Table table, int64_t floor, bool is_autoincrement);
   std::string read_stamp(int64_t rowid);
+  std::map<std::string, std::optional<std::string>> committed_sequences();
   void merge_sequences();
   bool leave_merge_to_commit();
 
@@ -67,6 +75,7 @@ class Rowids {
   bool are_drawn_reserved_ = false;  // the counter has given them to nobody else
 
   std::optional<Table> sequences_;
+  std::map<std::string, int64_t> risen_;  // in this statement, by the table's name
   std::string own_stamp_;
   bool is_revealed_ = false;
   bool is_spoilt_ = false;  // another commit has lowered or removed a row that it wrote unchecked

@@ -92,8 +92,24 @@ void Store::count_write() {
   if (++writes_ % optimistic_writes_min != 0 || view_.access() != ROWS_OPTIMISTIC ||
       writes_ != optimistic_writes())
     return;
+  try_take_turn();
+}
+
+// A write makes about one note, so a writer is allowed as many notes as writes. A reader is allowed half.
+void Store::bound_read_notes() {
+  const uint64_t weight = view_.read_notes() * (view_.may_have_written() ? 1 : 2);
+  if (weight < optimistic_writes_min) return;
+  if (!read_notes_max_) read_notes_max_ = optimistic_writes();
+  if (weight < *read_notes_max_) return;
+  read_notes_max_ = UINT64_MAX;
+  if (view_.access() == ROWS_EXCLUSIVE || view_.may_have_written()) return try_take_turn();
+  forget_trees();
+  view_.become_snapshot();
+}
+
+void Store::try_take_turn() {
   try {
-    take_turn();
+    rowids_.across_move([&] { take_turn(); });
   } catch (const Error& error) {
     if (error.code() == Errc::conflict || error.code() == Errc::busy || error.code() == Errc::interrupted)
       return;
@@ -144,6 +160,7 @@ void Store::end() noexcept {
   forget_trees();
   has_changed_trees_ = false;
   writes_ = 0;
+  read_notes_max_.reset();
   view_.end();
 }
 
@@ -180,6 +197,7 @@ const Store::Tree* Store::find_tree(uint32_t number, bool is_index) {
     known = trees_.emplace(number, Tree{*table}).first;
   }
   Tree& tree = known->second;
+  view_.leave_unnoted(tree.table);
   if (is_index && tree.key_fields == 0)
     tree.key_fields = big_endian(reader->peek(tree.table, key_fields_key).value_or(""));
   return &tree;

@@ -36,6 +36,10 @@ class Store {
   void begin(RowsAccess access, bool is_replay);
   void take_turn();
   void count_write();  // before it. A huge transaction takes the turn
+  // Before a seek or a step. So does one that reads a huge amount, or it becomes a snapshot if it has not written.
+  void count_read() {
+    if (++reads_ % reads_per_look == 0) bound_read_notes();
+  }
   void mark();
   bool retract();
   void open_sequences(uint32_t tree, bool is_autoincrement);
@@ -64,6 +68,10 @@ class Store {
   }
 
  private:
+  static constexpr uint64_t reads_per_look = 1024;
+
+  void try_take_turn();
+  void bound_read_notes();
   void read_head();
   void forget_trees() noexcept;
   Transaction& writer();
@@ -83,6 +91,8 @@ class Store {
   bool has_changed_trees_ = false;
   bool has_patches_ = false;
   uint64_t writes_ = 0;  // in this transaction
+  uint64_t reads_ = 0;
+  std::optional<uint64_t> read_notes_max_;  // once it has many
   std::vector<TreeCursor*> cursors_;
 };
 

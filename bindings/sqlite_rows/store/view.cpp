@@ -91,10 +91,19 @@ InteractiveTransaction View::begin_in_turn() {
   });
 }
 
+bool View::is_only_upkeep(const DataVersion& from, const DataVersion& to) const {
+  if (from.point.epoch != to.point.epoch || from.rewritten_at != to.rewritten_at ||
+      from.point.number >= to.point.number)
+    return false;
+  Database database = handle_.database();
+  return skip_upkeep(database, from.point.number) >= to.point.number;
+}
+
 void View::note_point() {
   const DataVersion version = reader() != nullptr ? data_version_of(*reader()) : DataVersion{};
   if (known_ && known_->point.epoch == 0) known_->point.epoch = version.point.epoch;
-  if (std::exchange(known_, version) != version) ++data_version_;
+  if (known_ != version && !(known_ && is_only_upkeep(*known_, version))) ++data_version_;
+  known_ = version;
 }
 
 void View::begin(RowsAccess access) {
@@ -113,14 +122,17 @@ void View::begin(RowsAccess access) {
 
 void View::take_turn() {
   if (access_ == ROWS_EXCLUSIVE) return;
-  if (transaction_ && !is_standby()) {
+  if (access_ == ROWS_OPTIMISTIC && !is_standby()) {
     if (!waiting_for_turn([&] { return writer().make_exclusive(); })) fail_conflict();
   } else {
     // It begins again, so it must have written nothing, and nothing must have changed.
     if (!savepoints_.empty()) fail_conflict();
     if (transaction_) transaction_->unlock();
     InteractiveTransaction turn = begin_in_turn();
-    if (reader() == nullptr || turn.point() != reader()->point()) guard_.reset(), fail_conflict();
+    const bool is_same =
+        reader() != nullptr && (turn.point() == reader()->point() ||
+                                is_only_upkeep(data_version_of(*reader()), data_version_of(turn)));
+    if (!is_same) guard_.reset(), fail_conflict();
     snapshot_.reset();
     transaction_ = std::move(turn);
   }
@@ -159,7 +171,7 @@ void View::mark() {
 }
 
 bool View::secure() {
-  return !transaction_ || transaction_->secure();
+  return !transaction_ || access_ == ROWS_SNAPSHOT || transaction_->secure();
 }
 
 bool View::retract() {
@@ -174,6 +186,17 @@ void View::await_durable() {
   if (!transaction_) return;
   transaction_->await_durable();
   if (access_ == ROWS_EXCLUSIVE) std::ignore = transaction_->secure();  // it then notes no more reads
+}
+
+void View::become_snapshot() {
+  writer().unlock();
+  await_durable();
+  access_ = ROWS_SNAPSHOT;
+}
+
+void View::leave_unnoted(Table table) {
+  if (access_ == ROWS_SNAPSHOT && transaction_)
+    transaction_->treat_reads(table, InteractiveTransaction::Reads::unnoted);
 }
 
 void View::keep_locks(bool keeps) {
@@ -245,9 +268,11 @@ void View::commit(bool keeps_view) {
   const std::optional<InteractiveTransaction> guard = std::exchange(guard_, std::nullopt);
   end();
   const Position began_at = transaction.position();
+  Database database = handle_.database();
   // Any other commit will show as a higher number than that.
   const auto note_own_commit = [&](Position position) {
-    if (known_ && position != began_at) known_->point = {.number = known_->point.number + 1};
+    if (known_ && position != began_at)
+      known_->point = {.number = skip_upkeep(database, known_->point.number) + 1};
   };
   if (keeps_view && is_exclusive) {
     Snapshot after = transaction.commit_and_read();
@@ -260,7 +285,6 @@ void View::commit(bool keeps_view) {
   if (!keeps_view) return;
   // The commit stands, so nothing from here on may fail it. Without a view its queries fail.
   try {
-    Database database = handle_.database();
     const Point made = ticket.position == began_at ? before : database.point_of(ticket);
     if (Snapshot after = database.snapshot(); after.point() == made) become_reader(std::move(after));
   } catch (const std::exception&) {

@@ -52,6 +52,11 @@ class View {
   bool secure();
   bool retract();
   void await_durable();
+  size_t read_notes() const { return transaction_ ? count_read_notes(*transaction_) : 0; }
+  bool may_have_written() const { return !savepoints_.empty(); }
+  // For an optimistic one that has only read. From then on it can write only if nothing has been committed since its view.
+  void become_snapshot();
+  void leave_unnoted(Table table);  // if it has become that. It is for the engine's later cursors
   void keep_locks(bool keeps);
   bool has_kept_locks() const { return parked_.has_value(); }
   void note_repeat(bool showed_the_same);
@@ -66,6 +71,7 @@ class View {
   template <class Work>
   auto waiting_for_turn(const Work& work);
   InteractiveTransaction begin_in_turn();
+  bool is_only_upkeep(const DataVersion& from, const DataVersion& to) const;  // that lies between them
   void note_point();
   Ticket commit_patiently(InteractiveTransaction& transaction);
   void become_reader(Snapshot snapshot);

@@ -1,5 +1,8 @@
 #include "txn/large/chunks.h"
 
+#include <algorithm>
+#include <mutex>
+
 #include "base/fail.h"
 #include "base/hooks.h"
 #include "base/scope_exit.h"
@@ -12,6 +15,25 @@ namespace {
 constexpr platform::Nanos room_max = platform::millisecond;
 
 }  // namespace
+
+void CommitRuns::add(WriteGate::Tenure tenure, CommitNumber number) {
+  const std::lock_guard lock(mutex_);
+  if (runs_.front().tenure != tenure || runs_.front().end != number) {
+    std::shift_right(runs_.begin(), runs_.end(), 1);
+    runs_.front() = {tenure, number, number};
+  }
+  ++runs_.front().end;
+}
+
+CommitNumber CommitRuns::last_after(WriteGate::Tenure tenure, CommitNumber number) const {
+  const std::lock_guard lock(mutex_);
+  const auto has_next = [&](const Run& run) {
+    return run.tenure == tenure && run.begin <= number + 1 && number + 1 < run.end;
+  };
+  for (const Run* run = nullptr; (run = std::ranges::find_if(runs_, has_next)) != runs_.end();)
+    number = run->end - 1;
+  return number;
+}
 
 // If others are committing, they get at least as long as the last chunk took. Alone, there is no pause.
 void Chunker::leave_room() {
@@ -73,6 +95,7 @@ LogPosition Chunker::commit(Lane& lane, const std::function<void(Chunk&)>& work,
   INVARIANT(end);
   has_had_company_ |= last_commit_ && lane.committer().number() > *last_commit_ + 1;
   last_commit_ = lane.committer().number();
+  if (record_ != nullptr) record_->add(lane.committer().tenure(), *last_commit_);
   reached("txn.chunk_ordered");
   return end.value();
 }

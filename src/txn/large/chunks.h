@@ -1,6 +1,8 @@
 // Long work, done as many short commits with room for other committers between them.
 #pragma once
 
+#include <array>
+
 #include "handle/handle.h"
 
 namespace wharf::txn {
@@ -34,15 +36,33 @@ class Chunk final : public PageEditor {
   std::vector<PageRef> held_;  // so what a rehearsal reads is still cached for the build in the turn
 };
 
+// The numbers of some recent commits. It forgets the oldest. Thread-safe.
+class CommitRuns {
+ public:
+  void add(WriteGate::Tenure tenure, CommitNumber number);
+  // The last of those that follow `number` with no gap, or `number` itself.
+  CommitNumber last_after(WriteGate::Tenure tenure, CommitNumber number) const;
+
+ private:
+  struct Run {
+    WriteGate::Tenure tenure = 0;
+    CommitNumber begin = 0, end = 0;
+  };
+
+  mutable platform::Mutex mutex_;
+  std::array<Run, 8> runs_;  // the newest is first
+};
+
 class Chunker {
  public:
   // As a part of a call. A chunk that is ordered is progress, so each may wait for the disk for the whole of `patience`.
-  // But their waits for exclusive transactions add up.
-  Chunker(Handle& handle, const Deadline& call, platform::Nanos patience)
+  // But their waits for exclusive transactions add up. Its commits are added to `record`, if there is one.
+  Chunker(Handle& handle, const Deadline& call, platform::Nanos patience, CommitRuns* record = nullptr)
       : handle_(handle),
         call_(call.for_step(patience)),
         patience_(patience),
-        held_up_before_(call.held_up()) {}
+        held_up_before_(call.held_up()),
+        record_(record) {}
   Chunker(Handle& handle, const Deadline& call) : Chunker(handle, call, call.left()) {}
   // For work that no timeout bounds as a whole, such as a bulk load or a compaction.
   explicit Chunker(Handle& handle)
@@ -71,6 +91,7 @@ class Chunker {
   Deadline call_;  // only for its interruption, and for how long it has been held up
   platform::Nanos patience_;
   std::optional<platform::Nanos> held_up_before_;
+  CommitRuns* record_ = nullptr;
   std::optional<CommitNumber> last_commit_;
   platform::Nanos last_ended_at_ = 0;
   platform::Nanos room_owed_ = 0;

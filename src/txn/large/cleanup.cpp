@@ -126,7 +126,7 @@ void Cleanup::free_chunk(Lane& lane, Chunker& chunker, std::vector<uint64_t>& ga
 Drain Cleanup::finish(Lane& lane, const Deadline& call) {
   Drain drain(&beats_);
   const std::vector<uint64_t> sets = published_ids(lane);
-  Chunker chunker(handle_, call);
+  Chunker chunker = new_chunker(call);
   while (drain.chunk(lane, chunker, &sets)) {
   }
   if (caught([&] { trim_feed(lane, chunker); }, Errc::no_space)) expire_feed_in_place(lane, chunker, call);
@@ -146,9 +146,9 @@ Drain Cleanup::finish(Lane& lane, const Deadline& call) {
 void Cleanup::finish_own(Lane& lane, const Deadline& call, uint64_t own) {
   if (sometimes("txn.leave_cleanup_to_others")) return;
   const bool finished = handle_.errors().attempt("cleanup.finish", [&] {
-    Chunker chunker(handle_, call);
+    Chunker chunker = new_chunker(call);
     const Deadline share = call.for_step(call.left() / 2);
-    Chunker for_others(handle_, share);
+    Chunker for_others = new_chunker(share);
     std::vector<uint64_t> ahead = published_ids(lane);
     if (const auto place = std::ranges::find(ahead, own); place != ahead.end()) {
       ahead.erase(place, ahead.end());
@@ -172,7 +172,7 @@ void Cleanup::finish_own(Lane& lane, const Deadline& call, uint64_t own) {
 
 Drain Cleanup::drain_below(Lane& lane, const Deadline& call, uint32_t count) {
   Drain drain(&beats_);
-  Chunker chunker(handle_, call, call.left() / 2);
+  Chunker chunker = new_chunker(call, call.left() / 2);
   while (published_ids(lane).size() >= count && drain.chunk(lane, chunker))
     call.check(handle_.path(), "earlier large transactions to be merged into their tables");
   lane.unpin();
@@ -189,7 +189,7 @@ bool Cleanup::make_room(Lane& lane, const Deadline& call) {
   bool has_expired = false;
   handle_.errors().attempt("cleanup.free", [&] {
     const Deadline share = call.for_step(call.left() / 2);
-    Chunker chunker(handle_, call);
+    Chunker chunker = new_chunker(call);
     const CommitNumber start = feed_start();
     has_expired = expire_feed_in_place(lane, chunker, share) && feed_start() != start;
   });
@@ -201,7 +201,7 @@ bool Cleanup::free_garbage(Lane& lane, const Deadline& call) {
   bool freed = false;
   handle_.errors().attempt("cleanup.free", [&] {
     const Deadline share = call.for_step(call.left() / 2);
-    Chunker chunker(handle_, share);
+    Chunker chunker = new_chunker(share);
     for (std::vector<uint64_t> garbage = find_garbage(lane);
          !garbage.empty() && !(freed && share.passed());) {
       free_chunk(lane, chunker, garbage);
@@ -246,7 +246,7 @@ void Cleanup::leave_to_drainer() {
 std::optional<platform::Nanos> Cleanup::drain_in_background() {
   if (!drainer_has_work_.compare_exchange(1, 0)) return std::nullopt;
   const Deadline slice(help_time_max);
-  Chunker chunker(handle_, slice, help_time_max);
+  Chunker chunker = new_chunker(slice, help_time_max);
   Drained drained = Drained::until_deadline;
   const std::optional<Error> busy =
       caught([&] { drained = drain_alone(*handle_.brief_lane(), chunker, slice); }, Errc::busy);
@@ -270,7 +270,7 @@ void Cleanup::help(Lane& lane, const Deadline& call, platform::Nanos transaction
     const diag::InPhase phase(lane.committer().stopwatch(), diag::Phase::large);
     Drained drained = Drained::until_deadline;  // also if a chunk times out
     handle_.errors().attempt("cleanup.finish", [&] {
-      Chunker chunker(handle_, call, help_patience);
+      Chunker chunker = new_chunker(call, help_patience);
       const Deadline share(std::min({now - transaction_began_at, help_time_max, call.left() / 2}));
       drained = drain_alone(lane, chunker, share);
       worked = drained != Drained::nothing;
@@ -334,7 +334,7 @@ bool Cleanup::disown_abandoned(Lane& lane) {
     const std::set<uint64_t> noted = abandoned();
     const std::vector<uint64_t> garbage = find_garbage(lane);
     const Deadline moment = moment_to_abandon(handle_);
-    Chunker chunker(handle_, moment);
+    Chunker chunker = new_chunker(moment);
     size_t kept = 0;
     for (auto first = noted.begin(), next = first; first != noted.end(); first = next) {
       std::vector<uint64_t> settled;

@@ -44,6 +44,16 @@ class Cleanup {
   // should help, a thread drains the rest.
   void help(Lane& lane, const Deadline& call, platform::Nanos transaction_began_at);
 
+  // For chunks that change no table's contents.
+  Chunker new_chunker(const Deadline& call, platform::Nanos patience) {
+    return {handle_, call, patience, &commits_};
+  }
+  Chunker new_chunker(const Deadline& call) { return new_chunker(call, call.left()); }
+  // Goes on from that commit, past any such chunks that follow it and that it still remembers.
+  CommitNumber skip_chunks(CommitNumber number) const {
+    return commits_.last_after(WriteGate(handle_.log()).tenure(), number);
+  }
+
   // Every hidden tree of this handle's is made so, in a commit of `lane`.
   tree::HiddenTree add_hidden(Lane& lane, PageEditor& pages, PageId root, LogPosition start = no_position);
   // Gives up a hidden tree of this handle's, which nobody else would free while it lives. With no memory to
@@ -73,6 +83,7 @@ class Cleanup {
   platform::Counter& beats_;
   platform::Counter next_look_at_{};
   Sighting last_beat_;
+  CommitRuns commits_;
   platform::Mutex mutex_;
   // These are under mutex_. An id is used again if a node takes back the commit that gave it out.
   std::map<uint64_t, WriteGate::Tenure>

@@ -16,7 +16,10 @@ namespace wharf::txn {
 class LayerSetWriter {
  public:
   LayerSetWriter(Engine& engine, Workspace& workspace, CatchUp& catch_up, const Deadline& call)
-      : engine_(engine), workspace_(workspace), catch_up_(catch_up), chunker_(workspace.handle(), call) {}
+      : engine_(engine),
+        workspace_(workspace),
+        catch_up_(catch_up),
+        chunker_(engine.cleanup().new_chunker(call)) {}
 
   // Writes the layer set. Returns false if the transaction turned out on the way to have a conflict. It fails
   // rather than write a layer that is sure to get stuck (drain.h).
