@@ -137,7 +137,7 @@ void LogStreamer::run_round(RecordTime base_time, bool insists) {
     find_end();
   }
   hold_log();
-  if (!node_settings(handle_.log().region()).is_member()) originals_.note(tap_, head_.last, head_.serial);
+  originals_.note(tap_, head_.last, head_.serial);
   if (head_.last.number >= awaited_.number || tap_.confirmed().commit < awaited_.number)
     awaited_ = {tap_.confirmed().commit, record_time_now()};
   const bool is_standby = follows_another_clock(handle_),

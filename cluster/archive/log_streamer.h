@@ -75,7 +75,7 @@ class LogStreamer {
   bool holds_log_ = false;
   std::vector<int64_t> settings_;  // that are yet to be noted
   ClockNotes clock_notes_{store_};
-  Originals originals_{store_, handle_.files().main()};
+  Originals originals_{store_, handle_};
   LogWriter writer_{handle_.log().region().page_bytes()};
   std::optional<DatabaseName> admitted_;
   std::set<std::string> noted_;  // since then

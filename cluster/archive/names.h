@@ -113,10 +113,11 @@ struct DatabaseName {
   static constexpr const char* folder = "database";
 };
 
-// A path from which a lone database has archived here. Its body is that path.
+// A path from which a database has archived here. Its body is that path.
 struct HomeName {
-  uint64_t serial = 0;  // when it first did
+  uint64_t serial = 0;  // when the file that was last there first did
   uint64_t path = 0;    // its checksum
+  uint64_t file = 0;    // a checksum of that file's inode and database id
 
   static constexpr const char* folder = "home";
 };

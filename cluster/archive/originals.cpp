@@ -1,36 +1,60 @@
 #include "archive/originals.h"
 
 #include "files/archive_status.h"
+#include "files/file_header.h"
 #include "platform/output.h"
 
 namespace wharf::archive {
 
+uint64_t id_of_database_at(const platform::Path& path) {
+  std::optional<FileHeader> header;
+  unrecorded("its status is then believed", [&] {
+    if (const std::optional<platform::File> file = platform::File::open(path, platform::Access::read))
+      header = read_file_header(*file);
+  });
+  return header ? header->identity.database_id : 0;
+}
+
+// Another file at a path that has been used before is a newcomer too.
 void Originals::arrive(uint64_t serial) {
   const std::string& own_path = own_.path().text();
   std::vector<HomeName> homes = names_in<HomeName>(store_);
   std::ranges::sort(homes, {}, &HomeName::serial);
-  const auto own = std::ranges::find(homes, checksum(own_path), &HomeName::path);
-  if (own == homes.end()) {
-    if (!homes.empty()) serial = std::max(serial, homes.back().serial + 1);
-    put_object(store_, spelled(HomeName{serial, checksum(own_path)}), own_path);
-  }
+  const HomeName newest{
+      homes.empty() ? serial : std::max(serial, homes.back().serial + 1), checksum(own_path),
+      checksum(bytes_of(own_.status().identity.inode), handle_.log().region().header().database_id)};
+  const auto own = std::ranges::find_if(
+      homes, [&](const HomeName& home) { return home.path == newest.path && home.file == newest.file; });
+  if (own == homes.end()) put_object(store_, spelled(newest), own_path);
   std::vector<std::string> paths;
-  for (auto home = homes.begin(); home != own; ++home)
-    unrecorded(
-        "verify reports it", [&] { paths.push_back(get_object(store_, spelled(*home))); }, Errc::corrupt);
+  for (auto home = homes.begin(); home != own; ++home) {
+    if (home->path == newest.path) {
+      store_.remove({spelled(*home)});
+    } else {
+      unrecorded(
+          "verify reports it", [&] { paths.push_back(get_object(store_, spelled(*home))); }, Errc::corrupt);
+    }
+  }
   noted_ = names_in<OriginalName>(store_);
   earlier_ = std::move(paths);
 }
 
 std::optional<OriginalName> Originals::look_at(const std::string& path, replica::Tap& tap) const {
   std::vector<Status> statuses;
+  uint64_t id = 0;
   unrecorded("what cannot be seen is taken to be gone", [&] {
     const platform::Path other = platform::resolve_path(path);
     const platform::FileIdentity own = own_.status().identity;
-    if (platform::identity_at(other).value_or(own) != own) statuses = read_statuses(other);
+    if (platform::identity_at(other).value_or(own) == own) return;
+    statuses = read_statuses(other);
+    id = id_of_database_at(other);
   });
   const auto status = std::ranges::find(statuses, store_.full_name(), &Status::place);
   if (status == statuses.end() || status->last_digest == 0) return std::nullopt;
+  if (id != 0 && id != status->database_id) return std::nullopt;  // a deleted database has left it
+  const Region& region = handle_.log().region();
+  if (node_settings(region).is_member() && status->database_id == region.header().database_id)
+    return std::nullopt;  // the hosts of a cluster succeed each other by its own rules
   const Point last = status->figures.last;
   const bool is_held = tap.holds({last.number, status->last_digest}) == replica::Holds::yes;
   if (is_held && tap.confirmed().commit == last.number) return std::nullopt;  // there is no other history yet

@@ -4,13 +4,17 @@
 #pragma once
 
 #include "archive/catalog.h"
+#include "handle/handle.h"
 
 namespace wharf::archive {
 
-// For the archiver of a lone database, and one thread at a time.
+// 0 if it has no header that this user can read.
+uint64_t id_of_database_at(const platform::Path& path);
+
+// For one thread at a time.
 class Originals {
  public:
-  Originals(Store& store, const platform::File& own) : store_(store), own_(own) {}
+  Originals(Store& store, const Handle& handle) : store_(store), handle_(handle) {}
 
   // Call it before writing the commits that the tap has. `last` is the archive's last commit of this database.
   void note(replica::Tap& tap, const Moment& last, uint64_t serial);
@@ -21,7 +25,8 @@ class Originals {
   std::optional<OriginalName> look_at(const std::string& path, replica::Tap& tap) const;
 
   Store& store_;
-  const platform::File& own_;
+  const Handle& handle_;
+  const platform::File& own_ = handle_.files().main();
   std::optional<std::vector<std::string>> earlier_;  // the paths
   std::vector<OriginalName> noted_;                  // of those, and of this database
 };

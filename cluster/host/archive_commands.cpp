@@ -4,11 +4,11 @@
 
 #include "api/state.h"
 #include "archive/histories.h"
+#include "archive/originals.h"
 #include "archive/reports.h"
 #include "archive/restore.h"
 #include "archive/upkeep.h"
 #include "exit.h"
-#include "files/file_header.h"
 #include "formats/bytes.h"
 #include "formats/points.h"
 #include "formats/times.h"
@@ -117,22 +117,11 @@ void prune_archive(const Given& given) {
           : fmt::format("; {} histories stay, since each could be the latest", pruned.histories)));
 }
 
-// 0 if its header cannot be read, since a monitor needs no right to the rows.
-uint64_t id_of_database(const platform::Path& path) {
-  uint64_t id = 0;
-  unrecorded("the status is then taken to be this database's", [&] {
-    const std::optional<platform::File> file = platform::File::open(path, platform::Access::read);
-    if (const std::optional<FileHeader> header = file ? read_file_header(*file) : std::nullopt)
-      id = header->identity.database_id;
-  });
-  return id;
-}
-
 int show_status(const Given& given) {
   const platform::Path path = platform::resolve_path(given.database);
   std::vector<Verdict> verdicts;
   for (const Status& status : read_statuses(path))
-    verdicts.emplace_back(status, given.lag_seconds_max, id_of_database(path));
+    verdicts.emplace_back(status, given.lag_seconds_max, id_of_database_at(path));
   if (verdicts.empty())
     fail(Errc::not_found, given.database,
          "is no database that has had an archiver; `wharf archive list` takes an archive's place");

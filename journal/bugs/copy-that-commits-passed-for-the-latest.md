@@ -15,9 +15,12 @@ If one still has a database with a status for this place, the archiver notes tha
 | The same, for a week | A service that restores at each start would not start for that week |
 | Refuse the copy's archiver | A successor beside a damaged original would have no archive |
 
+A new tester (a model) broke the first version three ways. A cluster's host listed no path. A copy at a path that the database once had counted as the earlier one, so a path now goes with its file.
+And a deleted database's status passed for an original once any file got its name, so its id must now match. `Copies.OneAtAFormerPath…` and `Copies.OneDoesNotTakeOverBesideAClustersHost` test those.
+
 **Cost.** One object for each path, which shows the path in an encrypted archive too. One more listing for a restore or a pruning.
 
-**Left.** A copy on another host, which cannot see the original. Any rule must treat it as it treats a successor. `archive/copy-on-another-host-passes-for-the-latest` shows it.
+**Left.** A copy on another host, which cannot see the original, or beside one that only releases before 0.9 have archived, which listed no path. Any rule must treat it as it treats a successor. `archive/copy-on-another-host-passes-for-the-latest` shows it.
 
 **Test.** `Copies.OneThatCommitsTakesOverOnlyOnceItsOriginalHasGone`, seen to fail without the fix. Two tests had let a copy take over beside its original.
 `Copies.OneBaseOfOne…` now demands the refusal first, and `Copies.ARestoredOneTakesOver…` forgets the original. Both keep their other checks.

@@ -263,6 +263,39 @@ TEST_F(Copies, OneThatCommitsTakesOverOnlyOnceItsOriginalHasGone) {
   }
 }
 
+TEST_F(Copies, OneAtAFormerPathDoesNotTakeOverAndALeftStatusIsNoOriginal) {
+  const std::string former = path_, live = directory_.file("moved.db");
+  write();
+  take_base();
+  use(live);
+  expect_command({"restore", live, "--archive", place_}, 0);
+  for (const char* suffix : {"", "-commits"}) fs::remove(former + suffix);
+  write();
+  take_base();
+  expect_command({"restore", former, "--archive", place_}, 0);
+  const State last = write();
+  take_base();
+  expect_restores("latest", last);
+
+  use(former);
+  write();
+  take_base();
+  write();
+  take_base();
+  expect_command(restoring("latest"), 2, last.point);
+}
+
+TEST_F(Copies, OneDoesNotTakeOverBesideAClustersHost) {
+  write();
+  expect_command({"cluster", "init", path_, "--lagging", "--key-out", directory_.file("key")}, 0);
+  take_base();
+  use(directory_.file("staging.db"));
+  expect_command({"restore", path_, "--archive", place_}, 0);
+  write();
+  take_base();
+  expect_command(restoring("latest"), 2, "is ambiguous");
+}
+
 TEST_F(Copies, OneThatWasRestoredElsewhereTakesOverAnArchiveOfBasesAlone) {
   const auto pass_a_day = [&](int commits) {
     State state = write(commits);
