@@ -29,7 +29,7 @@ A doubtful mark still keeps a database from being created at a free name. To los
 ## A name that a stranger has taken
 
 Any name that a reader can work out, a stranger can work out too. To list `/var/tmp` at every open would let a stranger slow every open. So the mark keeps the random name under which it was written,
-and readers list the directory only while the usual name is taken. The stranger could hide it by deleting his file while the relay is down, so the status fails meanwhile, and the relay tries for the name each second.
+and readers list the directory only while the usual name is taken. The stranger could hide it by deleting his file while the relay is down, so the status fails meanwhile, and the relay takes the name within a second of its being free.
 
 ## What is left
 

@@ -257,7 +257,8 @@ void Service::tend_marks(Time now) {
   if (is_unlisted && unmark_if_removed()) return;
   const platform::File& main = engine_.handle().files().main();
   const uint64_t rights = platform::digest_of_rights(main);
-  if (std::exchange(marked_rights_, rights) == rights && now < mark_at_ && !taken_name_) return;
+  const bool is_name_freed = taken_name_ && !platform::owner_at(*taken_name_);
+  if (std::exchange(marked_rights_, rights) == rights && now < mark_at_ && !is_name_freed) return;
   const bool is_first = std::exchange(mark_at_, now + mark_gap) == Time();
   const bool is_marked = engine_.mark_machine();
   renew_rights_of_marks(main);
