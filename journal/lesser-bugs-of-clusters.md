@@ -48,3 +48,6 @@ No cure was built for the other four: the feed's dates after a leap, increments 
 
 A checker showed in the model that counting an unsure report loses a commit when one host is restored unnoticed and another comes back on an old disk. Release 0.8 waits there.
 A stop is better than a loss, so four hosts need three sure reports again, and that row is open again. Its test is gone, and the record's test is as it was.
+
+It was built a second time, from a reader's advice: three logs, of which two are sure. That cured the stop on four and six real hosts, and `counting.pml` held, since only one voter forgets there. It was not merged, for the reason above.
+A cure that should be safe is for the primary to record in etcd that it no longer counts the dead voter's syncs. Every commit is then on all three others, so two sure reports among them are enough. That changes the record, the fallback sender's commission and the upgrade from 0.8, and has not been built.

@@ -457,6 +457,10 @@ void RealEngine::await_installation() {
   if (!replica_) open();
 }
 
+void RealEngine::note_drained(uint64_t read_index) {
+  if (has_quorum_ && has_history()) replica_->note_drained(read_index);
+}
+
 void RealEngine::release_reads(uint64_t read_index) {
   if (replica_ && !installation_) replica_->release_reads(read_index);
 }

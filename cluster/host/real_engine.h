@@ -118,6 +118,7 @@ class RealEngine final : public Engine {
   void resend_pages(std::span<const PageId> pages) override { background_check_.value().resend(pages); }
   uint64_t read_index() const override { return replica_ ? replica_->read_index() : 0; }
   void release_reads(uint64_t read_index) override;
+  void note_drained(uint64_t read_index) override;
   Forwarding* forwarding() override;
 
  private:

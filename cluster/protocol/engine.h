@@ -91,6 +91,8 @@ class Engine {
   virtual uint64_t read_index() const = 0;
   // Lets the readers up to this read index take their snapshots. A lower read index than before changes nothing.
   virtual void release_reads(uint64_t read_index) = 0;
+  // All that the primary had ordered when this read index was taken is confirmed here. So an earlier commit that is not here is lost.
+  virtual void note_drained(uint64_t read_index) = 0;
 
   // None until the host has a database in a quorum, and then always the same.
   virtual Forwarding* forwarding() { return nullptr; }

@@ -30,6 +30,7 @@ void Follower::receive(const Context& context, const Append& append) try {
   round_ = std::max(round_, append.round);
   primary_confirmed_ = std::max(primary_confirmed_, append.confirmed);
   reads_.add(append.read_index, append.confirmed);
+  drains_.add(append.read_index, append.last);
 
   if (!advance_to(engine, append.after)) {
     if (append.after.number == append.kept) copy_needed_to_ = std::max(copy_needed_to_, append.kept);
@@ -89,6 +90,8 @@ void Follower::step(const Context& context, bool sure, bool linked) {
   reads_.reach(confirmed);
   reads_by_sync_.reach(confirmed);
   engine.release_reads(std::max(reads_.released(), reads_by_sync_.released()));
+  drains_.reach(confirmed);
+  engine.note_drained(drains_.released());
   if (!linked) return;
   mark_sync(context);
 

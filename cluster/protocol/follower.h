@@ -59,6 +59,7 @@ class Follower {
   // By commit number. The first has the primary's answers after a round. The second is quicker, unless this disk lags.
   ReadQueue reads_;
   ReadQueue reads_by_sync_;
+  ReadQueue drains_;  // by the primary's last commit as it answered
   Ack sent_;
   Time sent_at_{};
   bool owes_round_ = true;

@@ -22,7 +22,7 @@ struct StandbyStatus {
   uint64_t synced = 0;
   bool needs_copy = false;
   bool has_parted = false;
-  bool is_ready = false;  // as in Leader
+  bool is_ready = false;  // as in Leader, and it is not far behind
 };
 
 struct Status {

@@ -1,6 +1,7 @@
 #include "handle/outcomes.h"
 
 #include "base/hooks.h"
+#include "handle/freshness.h"
 #include "history/tokens.h"
 #include "shared/confirmed.h"
 
@@ -100,11 +101,28 @@ void Outcomes::check_is_ticket(Ticket ticket) const {
   }
 }
 
+// A primary that is cut off may begin an epoch of which no other host ever hears. A ticket's commit was ordered before anybody asked
+// about it, so if a later round does not bring it, nothing will.
+uint64_t Outcomes::round_asked_for(uint64_t name) {
+  constexpr size_t rounds_max = 1 << 20;
+  const std::lock_guard lock(rounds_mutex_);
+  if (const auto found = rounds_.find(name); found != rounds_.end()) return found->second;
+  if (rounds_.size() == rounds_max) rounds_.clear();
+  const uint64_t round = ask_for_round(region_);
+  return rounds_[name] = round;
+}
+
 Finding Outcomes::find(const History& history, Ticket ticket) {
   check_is_ticket(ticket);
   const uint64_t name = name_of(ticket);
   if (name == 0) return {Fate::confirmed};
-  const Finding commit = history.find_token(name, !is_of_cluster(region_) && name == last_ticket().token);
+  // Both are read before the history. A copy may have taken this host back for a moment.
+  const uint64_t drained = region_->node.drained_read_index.load();
+  const bool has_all_it_had = confirmed(region_).commit >= region_->node.shown_before_copy.load();
+  Finding commit = history.find_token(name, !is_of_cluster(region_) && name == last_ticket().token);
+  if (commit.is_of_unknown_epoch && is_in_quorum(region_) && !log_.is_followed() &&
+      !is_token_in_doubt(name) && round_asked_for(name) <= drained && has_all_it_had)
+    commit = {history.has_forgotten_any() ? Fate::unknown : Fate::absent};
   if (commit.fate == Fate::unknown) {
     fail(Errc::outcome_unknown, region_.path(), "whether it has the commit with ticket ", name,
          " is no longer known; read the data to find out");

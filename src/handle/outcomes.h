@@ -9,6 +9,8 @@
 // A new handle takes every commit for an orphan.
 #pragma once
 
+#include <map>
+
 #include "commit/committer.h"
 #include "handle/death_watch.h"
 #include "handle/deferrals.h"
@@ -107,6 +109,7 @@ class Outcomes {
   std::atomic<uint64_t>& last_own_doubt() const;
   void adopt_orphans(uint64_t doubts);
   void note_doubt(LogPosition position);
+  uint64_t round_asked_for(uint64_t name);
 
   const Log& log_;
   const Region& region_;
@@ -117,6 +120,9 @@ class Outcomes {
   Atomic<LogPosition> must_see_{};
   Atomic<LogPosition> acknowledged_{};
   AtomicPair<LogPosition> last_deferred_{};  // and its token
+
+  platform::Mutex rounds_mutex_;
+  std::map<uint64_t, uint64_t> rounds_;  // a read index for each ticket that was of an unknown epoch
 
   Error out_of_memory_;  // made while there is some. Copying it takes none
   Deferrals deferrals_;

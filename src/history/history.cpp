@@ -157,7 +157,9 @@ Finding History::find_on_node(const std::function<CommitNumber(uint64_t tag)>& n
   };
   if (tree::search_ended_epochs(pages_(), had_it)) return found();
   if (was_cut_off) return {Fate::absent};
-  return awaits_relay(region_) ? pending : not_found();
+  if (!awaits_relay(region_)) return not_found();
+  const bool could_be_next = number_under(newest.tag) - reached.commit < lost_max;
+  return {pending.fate, pending.earliest, pending.latest, {}, !could_be_next};
 }
 
 std::optional<tree::Nonce> History::nonce_of(CommitNumber commit) const {

@@ -42,7 +42,8 @@ struct Finding {
   // becomes confirmed at some position from `earliest` to `latest`; once it is, the two are the same.
   LogPosition earliest{};
   LogPosition latest{};
-  Point point{};  // with its epoch's plain tag
+  Point point{};                     // with its epoch's plain tag
+  bool is_of_unknown_epoch = false;  // and pending only because this node may yet hear of that
 };
 
 // The history as a session knows it. While that has had one tag, it reads pages only for commits of earlier sessions.

@@ -54,4 +54,16 @@ constexpr CommitNumber commit_in_token(uint64_t token, uint64_t tag) {
   return part >> nonce_bits_in_token(low) == 0 ? low : token_ring;
 }
 
+// A forwarded commit whose verdict never came gets a token of an epoch that no history has. It must not be called lost for that.
+inline constexpr uint64_t tag_in_doubt = 0x0d0b7ed5c3a19e47;
+inline constexpr CommitNumber tokens_in_doubt = CommitNumber{1} << 32;
+
+constexpr uint64_t token_in_doubt(uint64_t random) {
+  return token_of({tag_in_doubt, random % tokens_in_doubt}, 0);
+}
+
+constexpr bool is_token_in_doubt(uint64_t token) {
+  return token == token_in_doubt(commit_in_token(token, tag_in_doubt));
+}
+
 }  // namespace wharf

@@ -436,6 +436,10 @@ void Replica::release_reads(uint64_t read_index) {
   if (parts_->node.released_read_index.raise(read_index)) Bell(parts_->node.readers_bell).ring();
 }
 
+void Replica::note_drained(uint64_t read_index) {
+  parts_->node.drained_read_index.raise(read_index);
+}
+
 void Replica::note_primary(std::string_view address, CommitNumber confirmed_there) {
   NodeState& node = parts_->node;
   for (Counter& counter : node.primary_address) {

@@ -139,6 +139,7 @@ class Replica {
   uint64_t read_index() const;
   // A lower one than before changes nothing. On a quorum's host the first opens the session, and one is taken for that.
   void release_reads(uint64_t read_index);
+  void note_drained(uint64_t read_index);  // as in NodeState
 
   // For Database::role and the stats. Call it whenever the primary is heard from.
   void note_primary(std::string_view address, CommitNumber confirmed_there);

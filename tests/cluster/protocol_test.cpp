@@ -162,6 +162,26 @@ TEST(Leader, DoesNotSendAWholeBacklogAgainForEachBatchThatIsMissed) {
   }
 }
 
+TEST(Leader, CallsNoStandbyReadyThatStaysFarBehindThoughItKeepsSyncing) {
+  Backlog backlog({});
+  backlog.engine.sync_to(backlog.engine.last().number);
+  backlog.step();
+  const std::vector<Commit> commits = backlog.engine.read_commits(0, SIZE_MAX);
+  const auto is_ready_with = [&](const Point& point) {
+    backlog.context.now += 1s;
+    backlog.leader.receive(backlog.context, "b",
+                           {.term = 1, .matched = point, .synced = point.number, .sure = true},
+                           backlog.links);
+    Status status;
+    backlog.leader.describe(backlog.engine, status);
+    return status.standbys.at("b").is_ready;
+  };
+  EXPECT_TRUE(is_ready_with(commits.at(1).point));
+  for (size_t index = 2; index < 10; ++index) is_ready_with(commits.at(index).point);
+  EXPECT_FALSE(is_ready_with(commits.at(10).point));
+  EXPECT_TRUE(is_ready_with(commits.back().point));
+}
+
 class Paced : public Protocol {
  protected:
   Paced() : Protocol(4, {.non_voter_gap = 20ms}) {}
@@ -879,6 +899,34 @@ TEST(Follower, UndoesNothingThatItsEngineHasConfirmedAndNoLongerKeeps) {
   follower.receive(context, all);
   follower.receive(context, all);
   EXPECT_EQ(standby.last(), primary.last());
+}
+
+TEST(Follower, SaysThatNoCommitIsStillToComeOnlyOnceItHasAllThatThePrimaryHadOrdered) {
+  StandIn primary;
+  primary.begin_term(1);
+  primary.allow_writes(true);
+  primary.write("not yet confirmed");
+  Append append{.term = 1,
+                .round = 1,
+                .commits = primary.read_commits(0, SIZE_MAX),
+                .confirmed = 1,
+                .last = 2,
+                .read_index = 1};
+  StandIn standby;
+  standby.take_read_index();
+  Output output;
+  const Name self = "b";
+  const Settings settings;
+  const Context context{self, settings, standby, output, {}};
+  Follower follower(context, "a", append);
+  for (const uint64_t drained : {0, 1}) {
+    follower.receive(context, append);
+    standby.sync_to(2);
+    follower.step(context, true, true);
+    EXPECT_EQ(standby.released_read_index(), 1U);
+    EXPECT_EQ(standby.drained_read_index, drained);
+    append.confirmed = 2;
+  }
 }
 
 TEST_F(Protocol, AWinnerMakesNoEmptyHostAVoter) {

@@ -9,12 +9,14 @@
 
 #include "platform/call_filter.h"
 #include "refusals.h"
+#include "support/error_of.h"
 #include "three_hosts.h"
 
 namespace wharf::cluster::test {
 namespace {
 
 using namespace std::chrono_literals;
+using wharf::test::error_of;
 
 // Each write appends a row with the next number and a value of its own, so the table is
 // the one order. Whatever anybody is shown of it goes in the Ledger.
@@ -154,6 +156,23 @@ class Quorum : public ThreeHosts {
   Ledger ledger_;
   std::map<Site*, Client> clients_;
 };
+
+// To a host, another database's ticket is just like one from an epoch that a primary began while it was cut off.
+TEST_F(Quorum, EveryHostSaysThatATicketIsLostWhoseEpochNobodyKnows) {
+  found_quorum();
+  Database other = create_small(directory_.file("other"));
+  const auto new_ticket = [&] {
+    return other.update_deferred([](Transaction& each) { each.add(each.create_table("rows"), "n", 1); });
+  };
+  for (Site* host : hosts_) {
+    Database database = host->open();
+    const Ticket awaited = new_ticket(), polled = new_ticket();
+    EXPECT_EQ(error_of([&] { (void)database.snapshot(Freshness::at_least(awaited)); }),
+              Errc::outcome_unknown);
+    await("a poll to say so",
+          [&] { return error_of([&] { EXPECT_FALSE(database.poll(polled)); }) == Errc::outcome_unknown; });
+  }
+}
 
 // WHARF_ROUNDS asks for more.
 TEST_F(Quorum, LosesNothingWhenThePrimaryIsKilledCutOffEmptiedOrMoved) {

@@ -39,6 +39,8 @@ class StandIn final : public Engine {
   void hurry_installation() { steps_left_ = 0; }
   uint64_t read_index() const override { return read_index_; }
   void release_reads(uint64_t read_index) override;
+  void note_drained(uint64_t read_index) override { drained_read_index = read_index; }
+  uint64_t drained_read_index = 0;
   Forwarding* forwarding() override { return forwarding_end; }
   Forwarding* forwarding_end = nullptr;
 

@@ -70,6 +70,8 @@ struct NodeState {
   // handle/freshness.h. Readers raise the first, and the relay the second.
   alignas(128) Atomic<uint64_t> read_index;
   Atomic<uint64_t> released_read_index;
+  // Only the relay raises it. All that the primary had ordered when this read index was taken is confirmed here, or lost.
+  Atomic<uint64_t> drained_read_index;
   Atomic<uint64_t> overdue_ticket;  // a hint: the last that `role` gave up waiting for
   // handle/outcomes.h. A reader raises it after a round, which has had the last word on the commits in doubt up to there.
   Atomic<LogPosition> doubts_settled_to;

@@ -247,7 +247,7 @@ class Forwarder {
   Expiries expiries_{handle_.log().region()};
   Outbox outbox_{handle_.log().region()};
   Chain chain_{outbox_};
-  uint64_t token_in_doubt_ = count_ > 1 ? token_of({platform::random_u64(), 0}, {}) : 0;
+  uint64_t token_in_doubt_ = count_ > 1 ? token_in_doubt(platform::random_u64()) : 0;
   uint64_t losses_ = 0;
   uint32_t chainings_ = 0;
   bool goes_alone_ = false;

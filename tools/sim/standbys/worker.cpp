@@ -283,6 +283,7 @@ class NodeClient {
     } catch (const Error& error) {
       if (says_forgotten(error) && has_forgotten_epochs(world_)) return;
       if (!says_lost(error) && !says_forgotten(error)) throw;
+      if (says_lost(error)) ledger_.note_refused(state);
     }
     if (was_seen_here) world_.violate("the ticket of state ", state, " is not confirmed where that was seen");
   }
