@@ -252,6 +252,24 @@ TEST_F(Promotion, APrimaryThatItHasReplacedCallsNoneOfItsSuccessorsCommitsLost) 
   EXPECT_FALSE(shut.poll(ticket));
 }
 
+TEST_F(Promotion, AHostThatHasPartedCallsNoneOfItsSuccessorsCommitsLost) {
+  for (Site* host : {&a_, &b_, &c_}) host->kill();
+  for (int row = 0; row < 20; ++row) program_.table("only on a " + std::to_string(row));
+  const wharf::Point lost = program_.snapshot().point();
+  a_.expect_command({"demote"}, 0, "is a standby now");
+  Database heir = b_.open();
+  force(b_);
+  const wharf::Point live = heir.snapshot().point();
+  ASSERT_LT(live.number, lost.number);
+  Database parted = Database::open(a_.path(), {.timeout = 100ms});
+  EXPECT_EQ(error_of([&] { (void)parted.snapshot(Freshness::at_least(live)); }), Errc::busy);
+  EXPECT_EQ(error_of([&] { (void)parted.holds(live); }), Errc::busy);
+
+  for (int row = 0; row < 40; ++row) heir.table("on b " + std::to_string(row));
+  for (Site* host : {&b_, &c_}) host->start();
+  EXPECT_FALSE(c_.open().holds(lost));
+}
+
 // Only an operator calls an election.
 class ForcedPromotion : public ThreeHosts {
  protected:
