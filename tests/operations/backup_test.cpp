@@ -1,3 +1,4 @@
+#include <sys/resource.h>
 #include <sys/stat.h>
 
 #include <fstream>
@@ -261,6 +262,28 @@ TEST_F(Backup, IncrementsOutOfOrderAreRefused) {
       },
       FailsWith(Errc::invalid_argument, "no full backup"));
   EXPECT_FALSE(fs::exists(file("copy")) || fs::exists(file("copy.wharf-partial")));
+}
+
+TEST_F(Backup, AChainOfMoreFilesThanMayBeOpenIsRestoredWithTheRightsOfAll) {
+  constexpr rlim_t descriptors = 160;
+  std::vector<fs::path> chain;
+  for (BackupInfo last; chain.size() <= descriptors;) {
+    const std::string name = key_of(chain.size());
+    put(name, "x");
+    std::ofstream stream(chain.emplace_back(file(name)));
+    last = backup(db(), [&](Bytes more) { stream << more; }, {.since = last.next_since, .pace = full_speed});
+  }
+  fs::permissions(chain[descriptors - 10], fs::perms{0600});
+  const Contents expected = now();
+  Child child([&] {
+    const rlimit limit{descriptors, descriptors};
+    ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &limit), 0);
+    verify_backups(chain);
+    restore(chain, file("copy"));
+  });
+  ASSERT_TRUE(child.succeeds());
+  expect_holds("copy", expected);
+  EXPECT_EQ(fs::status(file("copy")).permissions(), fs::perms{0600});
 }
 
 TEST_F(Backup, AStandbyTakesIncrementsOneByOneUntilItIsWritten) {

@@ -4,6 +4,7 @@
 #include "files/file_header.h"
 #include "history/tokens.h"
 #include "log/record.h"
+#include "platform/trust.h"
 
 namespace wharf::ops {
 
@@ -198,14 +199,42 @@ BackupReader read_backup_file(const std::filesystem::path& path) {
   return read_backup(platform::resolve_path(path.string()), path);
 }
 
-std::vector<BackupReader> read_backup_files(
-    const std::vector<std::filesystem::path>& paths,
-    const std::function<platform::Path(const std::string&)>& resolve) {
+BackupFiles::BackupFiles(const std::vector<std::filesystem::path>& paths, Resolve resolve)
+    : resolve_(std::move(resolve)) {
+  constexpr size_t always_open = 100;
   if (paths.empty()) throw Error(Errc::invalid_argument, "no backup was given");
-  std::vector<BackupReader> readers;
-  readers.reserve(paths.size());
-  for (const std::filesystem::path& path : paths) readers.push_back(read_backup(resolve(path), path));
-  return readers;
+  for (const std::filesystem::path& path : paths) {
+    BackupReader reader = read_backup(resolve_(path), path);
+    const bool stays_open = open_rights_.insert(rights_of(reader)).second || files_.size() < always_open ||
+                            &path == &paths.back();
+    files_.emplace_back(path, stays_open ? std::optional(std::move(reader)) : std::nullopt);
+  }
+}
+
+BackupFiles::Rights BackupFiles::rights_of(const BackupReader& reader) {
+  return {platform::digest_of_rights(*reader.file()), reader.file()->path().with_name("").text()};
+}
+
+std::vector<const platform::File*> BackupFiles::open_files() const {
+  std::vector<const platform::File*> open;
+  for (const auto& [name, reader] : files_) {
+    if (reader) open.push_back(reader->file());
+  }
+  return open;
+}
+
+void BackupFiles::read_each(const std::function<void(BackupReader&)>& read) {
+  for (auto& [name, open] : files_) {
+    if (open) {
+      read(*open);
+      continue;
+    }
+    BackupReader reader = read_backup(resolve_(name), name);
+    if (!open_rights_.contains(rights_of(reader)))
+      fail(Errc::busy, name,
+           "was moved or given other rights while the backups before it were read; try again");
+    read(reader);
+  }
 }
 
 }  // namespace wharf::ops

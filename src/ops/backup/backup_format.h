@@ -9,6 +9,7 @@
 #pragma once
 
 #include <array>
+#include <set>
 
 #include "base/buffer.h"
 #include "base/page_image.h"
@@ -132,10 +133,28 @@ class BackupReader {
 
 BackupReader read_backup(const platform::Path& path, const std::string& name);
 BackupReader read_backup_file(const std::filesystem::path& path);
-// Opens them all at once, so that a wrong name is found before hours of work.
-std::vector<BackupReader> read_backup_files(
-    const std::vector<std::filesystem::path>& paths,
-    const std::function<platform::Path(const std::string&)>& resolve = platform::resolve_path);
+
+// Opens them all first, so that a wrong name is found before hours of work. A long chain would use up the descriptors, so
+// a later file is closed until its turn, if one that stays open has its rights and its directory.
+class BackupFiles {
+ public:
+  using Resolve = std::function<platform::Path(const std::string&)>;
+
+  explicit BackupFiles(const std::vector<std::filesystem::path>& paths,
+                       Resolve resolve = platform::resolve_path);
+
+  std::vector<const platform::File*> open_files() const;  // the last backup is the last of them
+  void read_each(const std::function<void(BackupReader&)>& read);
+
+ private:
+  using Rights = std::pair<uint64_t, std::string>;
+  static Rights rights_of(const BackupReader& reader);
+
+  Resolve resolve_;
+  std::vector<std::pair<std::string, std::optional<BackupReader>>> files_;
+  std::set<Rights> open_rights_;
+};
+
 // Of a main file with that id, if a restore made it.
 std::optional<Origin> read_origin(const platform::File& file, uint64_t database_id);
 std::optional<Origin> parse_origin(ByteSpan bytes, uint64_t database_id);

@@ -154,11 +154,9 @@ class Restore {
 
 BackupInfo restore_files(const std::vector<std::filesystem::path>& files, const std::filesystem::path& target,
                          const RestoreOptions& options) {
-  std::vector<BackupReader> readers = read_backup_files(files, platform::resolve_input);
-  std::vector<const platform::File*> sources(readers.size());
-  std::ranges::transform(readers, sources.begin(), &BackupReader::file);
-  Restore work(target, options, std::move(sources));
-  for (BackupReader& reader : readers) work.apply_all(reader);
+  BackupFiles backups(files, platform::resolve_input);
+  Restore work(target, options, backups.open_files());
+  backups.read_each([&](BackupReader& reader) { work.apply_all(reader); });
   return work.finish();
 }
 

@@ -15,30 +15,34 @@ BackupInfo verify_increment(BackupReader& reader, Meter& meter) {
   return info;
 }
 
-BackupInfo verify(std::vector<BackupReader> readers, const OnProgress& on_progress) {
-  Meter meter(readers.front().name(), {0, on_progress});
-  BackupChain chain;
+// Returns the last backup in that file.
+BackupInfo verify_next(BackupReader& reader, BackupChain& chain, Meter& meter, bool is_only_file) {
   BackupInfo last;
-  for (BackupReader& reader : readers) {
-    for (; reader.next_backup(); last = reader.info()) {
-      const BackupHeader& header = reader.header();
-      meter.begin("verifying", header.pages_in_use * header.page_bytes);
-      if (readers.size() == 1 && !chain.last() && header.since != 0) return verify_increment(reader, meter);
-      chain.check_next(reader);
-      chain.append(reader, meter, [](ByteSpan /*page*/) {});
-    }
+  for (; reader.next_backup(); last = reader.info()) {
+    const BackupHeader& header = reader.header();
+    meter.begin("verifying", header.pages_in_use * header.page_bytes);
+    if (is_only_file && !chain.last() && header.since != 0) return verify_increment(reader, meter);
+    chain.check_next(reader);
+    chain.append(reader, meter, [](ByteSpan /*page*/) {});
   }
   return last;
 }
 
 BackupInfo verify_files(const std::vector<std::filesystem::path>& files, const OnProgress& on_progress) {
-  return verify(read_backup_files(files), on_progress);
+  BackupFiles backups(files);
+  Meter meter(files.front().string(), {0, on_progress});
+  BackupChain chain;
+  BackupInfo last;
+  backups.read_each(
+      [&](BackupReader& reader) { last = verify_next(reader, chain, meter, files.size() == 1); });
+  return last;
 }
 
 BackupInfo verify_stream(const ReadBytes& input, const OnProgress& on_progress) {
-  std::vector<BackupReader> readers;
-  readers.emplace_back("the backup", input);
-  return verify(std::move(readers), on_progress);
+  BackupReader reader("the backup", input);
+  Meter meter(reader.name(), {0, on_progress});
+  BackupChain chain;
+  return verify_next(reader, chain, meter, true);
 }
 
 }  // namespace
