@@ -1,10 +1,13 @@
 #include "archive/restore.h"
 
+#include <sys/resource.h>
+
 #include "archive/pipeline.h"
 #include "archive/sorted_changes.h"
 #include "history/tokens.h"
 #include "log/delta.h"
 #include "ops/backup/restore_target.h"
+#include "platform/process.h"
 #include "platform/trust.h"
 #include "tree/page_use.h"
 #include "tree/space.h"
@@ -13,6 +16,9 @@ namespace wharf::archive {
 namespace {
 
 constexpr int listings_max = 3;
+constexpr uint64_t changes_share = 8;  // of the memory. Their strings can take twice that
+constexpr uint64_t memory_per_request =
+    64 << 20;  // about twice what an object, its packed form and a thread's stack take
 
 // Ends one attempt, and says which object the next must do without.
 struct FoundDamage {
@@ -57,7 +63,8 @@ class Attempt {
         manifest_(blaming(base_.is_damaged, [&] { return read_manifest(store, base_.name); })),
         target_(request.target, request.options, open_sources(),
                 [](const platform::File& file) { return file.status().size == 0 ? nullptr : "exists"; }),
-        changes_(target_.path(), manifest_.part_pages, request.memory_bytes) {}
+        changes_(target_.path(), manifest_.part_pages,
+                 std::min<uint64_t>(request.memory_bytes, memory_ / changes_share)) {}
 
   // Returns that point with its nonce, as the new database has it.
   Point run(const Goal& goal, Point point) {
@@ -126,7 +133,7 @@ class Attempt {
     for (const Path::Step& step : path_.steps_after(after)) bytes += step.object->bytes;
     target_.meter().begin("reading the log", bytes);
     using Read = std::pair<const Path::Step*, LogReader>;
-    Pipeline<Read> reads(requests_at_once, [&](const Read& read) {
+    Pipeline<Read> reads(width_, [&](const Read& read) {
       const auto& [step, reader] = read;
       const LogIndex& index = reader.index();
       if (index.header.page_bytes != manifest_.page_bytes) fail_to_fit("its pages have another size");
@@ -165,7 +172,7 @@ class Attempt {
     if (page_count <= first_user_page) fail_to_fit("they leave no pages");
 
     target_.meter().begin("restoring", uint64_t{page_count} * manifest_.page_bytes);
-    Pipeline<std::string> parts(requests_at_once, [&](const std::string& pages) {
+    Pipeline<std::string> parts(width_, [&](const std::string& pages) {
       put(pages);
       advance(uint64_t{manifest_.part_pages} * manifest_.page_bytes);
     });
@@ -223,6 +230,8 @@ class Attempt {
 
   Store& store_;
   const Path& path_;
+  const uint64_t memory_ = memory_for_restore();
+  const size_t width_ = std::clamp<uint64_t>(memory_ / memory_per_request, 1, requests_at_once);
   Base& base_ = *path_.bases.back();
   Hold hold_;
   const Manifest manifest_;
@@ -280,6 +289,12 @@ std::optional<Landmark> restore_listed(Catalog& catalog, const RestoreRequest& r
 }
 
 }  // namespace
+
+uint64_t memory_for_restore() {
+  rlimit data{RLIM_INFINITY, RLIM_INFINITY};
+  getrlimit(RLIMIT_DATA, &data);
+  return std::min<uint64_t>(platform::memory_limit(), data.rlim_cur);
+}
 
 Landmark restore(Store& store, const RestoreRequest& request) {
   check_is_archive(store);

@@ -248,9 +248,10 @@ void add_restore_options(CLI::App& app) {
   app.add_flag("--keep-rights", given->restore.keep_rights,
                "Keep DB's owner and mode, even if another user could have put it there");
   app.callback([given] {
-    // Buffers that went back to the kernel after each part would be faulted in again for the next.
-    mallopt(M_MMAP_THRESHOLD, 32 << 20);
-    mallopt(M_TRIM_THRESHOLD, 1 << 30);
+    // Buffers that go back to the kernel after each part are faulted in again for the next. Kept ones more than double the memory.
+    const bool has_plenty = memory_for_restore() >= uint64_t{2} << 30;
+    mallopt(M_MMAP_THRESHOLD, has_plenty ? 32 << 20 : 256 << 10);
+    if (has_plenty) mallopt(M_TRIM_THRESHOLD, 1 << 30);
     cli::ProgressBar bar;
     given->restore.on_progress = bar.callback();
     const RestoreRequest request{given->database, parse_goal(given->until), given->restore, warn};

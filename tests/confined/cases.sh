@@ -138,6 +138,27 @@ case_a_load_keeps_no_key_in_memory_and_still_finds_one_that_comes_twice() {
   expect "stored 400000 rows" "$(rows | "${load[@]}" 2>&1)"
 }
 
+case_an_archive_larger_than_the_memory_limit_is_restored() {
+  cp "$build/bin/wharf-relay" wharf/bin || skip "wharf-relay was not built"
+  "$build/bin/wharf" put data/db t first row
+  "$build/bin/wharf" archive base data/db data/place
+  PYTHONPATH=$build/python /usr/bin/python3 -c '
+import wharf
+with wharf.open("data/db", timeout=60) as db:
+    t = db.table("t")
+    for batch in range(80):
+        db.update(lambda txn: [txn.put(t, b"%02d%02d" % (batch, row), b"i" * 100_000) for row in range(20)])'
+  local in_log
+  in_log=$("$build/bin/wharf" point data/db)
+  "$build/bin/wharf" put data/db t last row
+  "$build/bin/wharf" archive base data/db data/place
+  chmod -R a+rwX data/place
+  contained 1000 wharf restore from-log --archive place --until "$in_log"
+  expect 1601 "$(contained 1000 wharf scan from-log t --count)"
+  contained 1000 wharf restore from-base --archive place
+  expect 1602 "$(contained 1000 wharf scan from-base t --count)"
+}
+
 case_the_doctor_names_a_filter_a_fuse_mount_and_a_stuck_container() {
   contained 1000 wharf put db t k v
   expect "of 128.0 MiB left" "$(contained 1000 wharf doctor db)"
