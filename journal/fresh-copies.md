@@ -95,3 +95,15 @@ So it does on ext4 after any warning or message about that file system, such as 
 **Tests.** `Unstored.ACopyThatIsPutBackUnchangedIsStored` and `Unstored.TheFarEndOfAFileThatAStrangerHasWrittenIsReadFromTheDisk`. `Unstored.AFileThatOnlySessionsHaveWrittenIsNotReadWhole` shows that an ordinary open does neither.
 `Unstored.ACopyThatIsPutBackJustAfterACrashIsStored` and `Unstored.SoIsOneThatIsPutBackWhileTheLastCloserIsPaused` failed with the first claims.
 Each test of `UnstoredWithTheOldDate` that closes fails without its sign, and `Unstored.AnOpenAfterACrashKeepsTheCache` without the claims. The three cases of `UnstoredFarEnd` failed without the count.
+
+## Under a filter of system calls
+
+A first opener that drops the cache then asks `mincore` which pages have stayed, and compares those with the disk. A filter may kill for that call, so there every page counts as cached, and the file is read twice.
+An independent tester (a model) measured 849 MiB for a file of 419 MiB, after a `chmod`. This is open. The ways round it were reasoned, and none was built.
+
+| option | verdict |
+|---|---|
+| `cachestat` | It is newer, and so likelier to be forbidden |
+| A read that may not wait | It takes a call for each page, and some kernels start to read what is missing |
+| Ask in a child process | The same filters may kill for making one |
+| Skip the comparison | A page that an onlooker has mapped would stay, though the disk may lack it, and commits would be built on it |
