@@ -91,6 +91,7 @@ TEST_F(UnfinishedCopy, LengthsThatAreRecordedLateDoNotRefuseAFileThatWasShortene
   const uint64_t length = fs::file_size(source_);
   auto newcomer = idle_child([&](const std::function<void()>& idle) {
     Database database = Database::open(source_);
+    replica::keep_log_of_lone(handle_of(database), 0);
     compact(database);
     idle();
   });
