@@ -14,6 +14,9 @@ Seven scripts of an independent tester (a model) showed both failing. The old ru
 
 A right that everyone has counts only if the directories on the way let that user in, or a file of mode 0666 in a private folder would make every stranger a writer.
 
+At first a sticky folder's rights counted for nothing, since nobody can replace a file there. A tester (a model) showed that a team's sticky folder then lost its marks with its files.
+Now the mark of someone who may make files there by name or group is doubtful, as below. With no database he could as well take the name itself.
+
 ## Marks of 0.8.0
 
 They have the main file's mode, so a team may be able to write them. Such a mark looks just like a shared file of the owner's that a teammate has filled and linked there.
@@ -30,6 +33,8 @@ A doubtful mark still keeps a database from being created at a free name. To los
 
 Any name that a reader can work out, a stranger can work out too. To list `/var/tmp` at every open would let a stranger slow every open. So the mark keeps the random name under which it was written,
 and readers list the directory only while the usual name is taken. The stranger could hide it by deleting his file while the relay is down, so the status fails meanwhile, and the relay takes the name within a second of its being free.
+
+That first left out the version and epoch marks, as a tester (a model) showed with a stale read. Only the relay reads those, so it now always lists the directory if their usual name is free.
 
 ## What is left
 

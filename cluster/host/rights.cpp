@@ -26,6 +26,10 @@ struct stat status_of(const fs::path& path) {
   return status;
 }
 
+bool has_access_list(const fs::path& path) {
+  return getxattr(path.c_str(), "system.posix_acl_access", nullptr, 0) > 0;
+}
+
 // Never 0, which is what release 0.8 sends. The last answer is kept, since a name server may be slow.
 uint32_t digest_of_group(gid_t id) {
   thread_local std::pair<gid_t, uint32_t> last;
@@ -39,7 +43,8 @@ uint32_t digest_of_group(gid_t id) {
   return last.second;
 }
 
-// Whom the folders around it keep out, of that group's members and of the others. One that lets another group in does so perhaps.
+// Whom the folders around it keep out, of that group's members and of the others. One that has an access list, or lets another
+// group in, does so perhaps.
 enum class How { perhaps, surely };
 uint32_t kept_from(const fs::path& database, gid_t group, How how) {
   uint32_t kept = 0;
@@ -47,6 +52,7 @@ uint32_t kept_from(const fs::path& database, gid_t group, How how) {
     folder = folder.parent_path();
     struct stat status {};
     if (stat(folder.c_str(), &status) != 0) status = {};
+    if (has_access_list(folder)) status.st_mode = how == How::surely ? ACCESSPERMS : 0;
     if (how == How::surely && status.st_gid != group && (status.st_mode & S_IXGRP) != 0) continue;
     if ((status.st_mode & (status.st_gid == group ? S_IXGRP : S_IXOTH)) == 0) kept |= keeps_group_out;
     if ((status.st_mode & S_IXOTH) == 0) kept |= keeps_others_out;
@@ -67,8 +73,7 @@ std::optional<gid_t> find_group(uint32_t digest, gid_t present) {
 
 uint32_t describe_rights(const fs::path& database) {
   const struct stat status = status_of(database);
-  const bool has_list = getxattr(database.c_str(), "system.posix_acl_access", nullptr, 0) > 0;
-  return (status.st_mode & (has_list ? 0 : DEFFILEMODE)) | S_IRUSR | S_IWUSR |
+  return (status.st_mode & (has_access_list(database) ? 0 : DEFFILEMODE)) | S_IRUSR | S_IWUSR |
          kept_from(database, status.st_gid, How::perhaps) | digest_of_group(status.st_gid) << group_shift;
 }
 

@@ -9,6 +9,8 @@ An independent tester (a model) found each on the real programs.
 | A password in `--etcd` stood in the command line, and an error showed its part before a comma | The list was split at every comma | A comma in a password ends no URL. The program writes over its arguments' passwords as it starts |
 | A stranger deleted the record in an etcd that was set up as the guide said | The guide used plain http | It uses https with clients' certificates, which was run with three members of etcd 3.4 |
 
+The first fix took a folder's mask for its group's rights, as another tester (a model) showed. A folder with an access list now counts as closed on the peer, and as open on the new host.
+
 The digest goes in the unused bits of the mode, which release 0.8 masks, so the protocol is unchanged. To drain one socket's queue at each turn was not chosen, since a reader could then keep the relay's loop busy.
 
 **Cost.** A first copy from a host of 0.8 has no group's rights unless its folder is set-group-id. A password still shows for the moment before the program starts, so `--etcd-login` remains the way to give one.

@@ -5,7 +5,6 @@
 #include <iomanip>
 
 #include "platform/process.h"
-#include "platform/trust.h"
 
 namespace wharf {
 namespace {
@@ -26,10 +25,10 @@ void remove_durably(const Path& path) {
 }  // namespace
 
 // Another file of a believed user's may have been linked or moved there, but would not hold the path.
-std::optional<ClusterMark::Found> ClusterMark::look_at(const Path& path) const {
-  const Trust trust = platform::trust_in(path, main_);
+std::optional<ClusterMark::Found> ClusterMark::look_at(const Path& path, platform::Whose whose) const {
+  const Trust trust = platform::trust_in(path, main_, whose);
   if (trust <= Trust::none) return std::nullopt;
-  Found found{.path = path, .is_doubtful = trust == Trust::doubtful};
+  Found found{.path = path, .is_doubtful = trust == Trust::doubtful || whose != platform::Whose::writers};
   const std::optional<File> file = File::open_found(path, Access::read);
   if (!file) return platform::owner_if_unreadable(path) ? std::optional(found) : std::nullopt;
   std::string bytes(sizeof found.number + PATH_MAX, '\0');
@@ -57,7 +56,7 @@ std::vector<Path> ClusterMark::other_names() const {
 
 // A writer that died may have left two.
 std::optional<ClusterMark::Found> ClusterMark::find() const {
-  if (!platform::size_of(place_) && !platform::owner_at(place_)) return std::nullopt;
+  if (search_ != Search::always && !is_name_taken()) return std::nullopt;
   std::optional<Found> found = look_at(place_);
   if (found) return found;
   for (const Path& path : other_names()) {
@@ -65,6 +64,12 @@ std::optional<ClusterMark::Found> ClusterMark::find() const {
     if (other && !other->is_doubtful && (!found || found->number < other->number)) found = other;
   }
   return found;
+}
+
+std::optional<ClusterMark::Found> ClusterMark::find_any() const {
+  if (search_ != Search::always && !is_name_taken()) return std::nullopt;
+  const std::optional<Found> found = find();
+  return found ? found : look_at(place_, platform::Whose::neighbours);
 }
 
 std::optional<uint64_t> ClusterMark::read() const {

@@ -28,15 +28,17 @@ std::vector<ClusterMark> outer_marks(const Path& main, const char* kind) {
   const std::filesystem::path whole = main.text();
   if (!whole.is_absolute()) return {};
   const std::filesystem::path folder = whole.parent_path();
+  const bool is_for_relay = kind == of_version || kind == of_epoch;
+  const auto search = is_for_relay ? ClusterMark::Search::always : ClusterMark::Search::if_name_is_taken;
   const auto mark_in = [&](const std::filesystem::path& directory, const std::string& way) {
-    return ClusterMark((directory / concat(".wharf-", kind, "-", checksum(way))).string(), main, way);
+    return ClusterMark((directory / concat(".wharf-", kind, "-", checksum(way))).string(), main, way, search);
   };
   return {mark_in(folder.parent_path(), folder.filename() / whole.filename()),
           mark_in("/var/lib/wharf", whole), mark_in(ClusterMark::shared_directory, whole)};
 }
 
 ClusterMark quorum_file_of(const Path& main) {
-  return {quorum_file_path(main), main, std::string(main.name())};
+  return {quorum_file_path(main), main, std::string(main.name()), ClusterMark::Search::if_name_is_taken};
 }
 
 // Every place gets one, since some user of the database may be unable to look in any one of them.
@@ -63,7 +65,7 @@ bool is_claimed_by_relay(const Path& main) {
 
 // A doubtful mark cannot be told from a forgery, so it does not shut a database whose id it lacks.
 std::optional<uint64_t> id_in(const ClusterMark& mark, const File* file) {
-  const std::optional<ClusterMark::Found> found = mark.find();
+  const std::optional<ClusterMark::Found> found = mark.find_any();
   if (!found) return std::nullopt;
   if (found->is_doubtful && file != nullptr) {
     std::optional<FileHeader> header;
@@ -78,7 +80,7 @@ std::optional<uint64_t> id_in(const ClusterMark& mark, const File* file) {
 std::string files_that_claim(const Path& main) {
   std::string text;
   const auto add = [&](const ClusterMark& mark) {
-    if (const std::optional<ClusterMark::Found> found = mark.find()) text += " " + found->path.text();
+    if (const std::optional<ClusterMark::Found> found = mark.find_any()) text += " " + found->path.text();
   };
   add(quorum_file_of(main));
   if (is_claimed_by_relay(main)) text += " " + relay_directory_of(main).text();

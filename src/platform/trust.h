@@ -15,7 +15,9 @@ enum class Trust {
   full       // which any file has if its directory is not sticky
 };
 // The database at `main` need not exist. The caller's own files are believed too.
-Trust trust_in(const Path& found, const Path& main);
+// With Whose::neighbours, so are those of a user or group that was given the right to make files in its sticky folder.
+enum class Whose { writers, neighbours };
+Trust trust_in(const Path& found, const Path& main, Whose whose = Whose::writers);
 bool is_in_sticky_directory(const Path& path);
 
 // Gives `file` the rights of the database, less what its folder denies, and a group that shows this user's right to change the

@@ -2,8 +2,11 @@
 #include "host/rights.h"
 
 #include <grp.h>
+#include <linux/posix_acl.h>
+#include <linux/posix_acl_xattr.h>
 #include <sys/stat.h>
 #include <sys/un.h>
+#include <sys/xattr.h>
 
 #include <fstream>
 
@@ -81,6 +84,21 @@ TEST_F(HostRights, AFirstCopyIsClosedToThoseWhomThePrimarysFolderKeepsOut) {
   copy_from(describe_rights(primary_));
   EXPECT_TRUE(may(eve, copy_, R_OK));
   give(primary_.parent_path(), alice, users, 0700);
+  copy_from(describe_rights(primary_));
+  EXPECT_FALSE(may(eve, copy_, R_OK));
+
+  // The mode then shows the mask in the group's place.
+  const struct {
+    posix_acl_xattr_header header;
+    std::array<posix_acl_xattr_entry, 5> entries;
+  } list{{POSIX_ACL_XATTR_VERSION},
+         {{{ACL_USER_OBJ, 7, 0},
+           {ACL_USER, 5, bob},
+           {ACL_GROUP_OBJ, 0, 0},
+           {ACL_MASK, 5, 0},
+           {ACL_OTHER, 0, 0}}}};
+  if (setxattr(primary_.parent_path().c_str(), "system.posix_acl_access", &list, sizeof list, 0) != 0)
+    GTEST_SKIP() << "this file system has no access lists";
   copy_from(describe_rights(primary_));
   EXPECT_FALSE(may(eve, copy_, R_OK));
 }

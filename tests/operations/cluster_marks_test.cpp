@@ -126,6 +126,27 @@ TEST_F(UsersMarks, AMarkCountsIfItsOwnerCouldReplaceTheFolder) {
   expect_shut();
 }
 
+TEST_F(UsersMarks, InATeamsStickyFolderAMarkOutlastsItsFileAndShutsNoOtherDatabase) {
+  give(folder_, root, team, 01770);
+  give(path_, alice, team, 0640);
+  mark_as(alice);
+  give(path_, root, team, 0640);
+  expect_shut();
+  fs::remove(path_);
+  for (const uid_t user : {root, bob}) as(user, [&] { expect_shut(); });
+  Database::open(dir_.file("other"));
+  fs::rename(dir_.file("other"), path_);
+  give(path_, bob, team, 0600);
+  as(bob, [&] { EXPECT_NO_THROW(open()); });
+}
+
+TEST_F(UsersMarks, AStrangerHidesNoVersionByGivingItsNameUp) {
+  plant(shared_mark("version"), bytes_of_mark(99), eve, eve, 0644);
+  as(alice, [&] { write_version_marks(main_file(), 7); });
+  fs::remove(shared_mark("version"));
+  as(alice, [&] { EXPECT_EQ(read_version_marks(main_file()), 7); });
+}
+
 TEST_F(UsersMarks, ARelayThatDoesNotOwnTheFileMarksAndUnmarksIt) {
   mark_as(bob);
   as(alice, [&] { expect_shut(); });

@@ -399,18 +399,22 @@ bool grants(const Rights& rights, const Maker& maker, std::span<const int> direc
 }
 
 // What decides who may change a database: its file's rights, and its folder's unless only owners may replace files there.
-std::vector<Rights> rights_to_change(std::optional<int> main, int folder) {
+std::vector<Rights> rights_to_change(std::optional<int> main, int folder, Whose whose) {
   std::vector<Rights> all{rights_of(folder, ACL_WRITE | ACL_EXECUTE)};
-  if ((all[0].mode & S_ISVTX) != 0) all[0].list = {{the_owner, read_write}, {the_group, 0}, {others, 0}};
+  AccessList& list = all[0].list;
+  // In /tmp, the group's right is only everyone's.
+  if ((all[0].mode & S_ISVTX) != 0 && (whose == Whose::writers || list.at(others) != 0))
+    list = {{the_owner, read_write}, {the_group, 0}, {others, 0}};
   if (main) all.push_back(rights_of(*main));
   return all;
 }
 
 }  // namespace
 
-bool could_change(const Maker& maker, std::optional<int> main, int folder, std::span<const int> directories) {
+bool could_change(const Maker& maker, std::optional<int> main, int folder, std::span<const int> directories,
+                  Whose whose) {
   const auto is_granted = [&](const Rights& rights) { return grants(rights, maker, directories); };
-  if (std::ranges::any_of(rights_to_change(main, folder), is_granted)) return true;
+  if (std::ranges::any_of(rights_to_change(main, folder, whose), is_granted)) return true;
   // They could put another folder in its place.
   return directories.size() > 1 && could_change(maker, std::nullopt, directories[1], directories.subspan(1));
 }
@@ -420,7 +424,9 @@ void copy_rights_with_proof(int main, int folder, std::span<const int> directori
   Rights wanted = certain_rights_of(main);
   for (const int directory : directories) narrow(wanted, certain_rights_of(directory));
   const auto find_proof = [&] {
-    for (const Rights& rights : rights_to_change(main, folder)) {
+    std::vector<Rights> grounds = rights_to_change(main, folder, Whose::writers);
+    grounds.push_back(rights_to_change(main, folder, Whose::neighbours).front());
+    for (const Rights& rights : grounds) {
       for (const auto& [who, allowed] : by_id(rights)) {
         if (who.first == ACL_GROUP && (allowed & ACL_WRITE) != 0 && !may_be_unmapped_group(who.second) &&
             (geteuid() == 0 || is_our_group(who.second)))

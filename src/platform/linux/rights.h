@@ -5,7 +5,7 @@
 
 #include <span>
 
-#include "platform/file.h"
+#include "platform/trust.h"
 
 namespace wharf::platform {
 
@@ -37,7 +37,8 @@ struct Maker {
 };
 // Whether they could write or replace the `main` file in `folder`, to which they must come through the `directories`.
 // Those go outwards from the folder itself.
-bool could_change(const Maker& maker, std::optional<int> main, int folder, std::span<const int> directories);
+bool could_change(const Maker& maker, std::optional<int> main, int folder, std::span<const int> directories,
+                  Whose whose = Whose::writers);
 
 // Whether `owner`, that of a link in `directory`, may stand for a user whom our namespace does not map.
 bool may_be_unmapped(uint32_t owner, int directory);

@@ -40,7 +40,7 @@ bool is_in_sticky_directory(const Path& path) {
   return false;
 }
 
-Trust trust_in(const Path& found, const Path& main) {
+Trust trust_in(const Path& found, const Path& main, Whose whose) {
   const At at(found);
   struct statx made {};
   if (statx(at.directory, at.name, AT_SYMLINK_NOFOLLOW, STATX_MODE | STATX_UID | STATX_GID, &made) != 0)
@@ -54,7 +54,7 @@ Trust trust_in(const Path& found, const Path& main) {
   const auto could = [&](const Maker& maker) {
     return way.folder.is_open() &&
            could_change(maker, file.is_open() ? std::optional(file.descriptor()) : std::nullopt,
-                        way.folder.descriptor(), way.directories);
+                        way.folder.descriptor(), way.directories, whose);
   };
   if (made.stx_uid != 0 && made.stx_uid != geteuid() && !could({made.stx_uid, made.stx_gid}))
     return Trust::none;

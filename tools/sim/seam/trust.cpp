@@ -3,7 +3,7 @@
 
 namespace wharf::platform {
 
-Trust trust_in(const Path& found, const Path& /*main*/) {
+Trust trust_in(const Path& found, const Path& /*main*/, Whose /*whose*/) {
   return size_of(found) ? Trust::full : Trust::absent;
 }
 
