@@ -37,3 +37,25 @@ A planned one needs every listed host. A new primary waits for every address in 
 ## What the news cannot do
 
 It is kept in memory. A standby whose relay restarts may follow the old primary until the new one greets it again, which is within a second. A commit that was ordered before the news is still confirmed once it is synced.
+
+## A primary with no relay
+
+A lagging primary whose relay is dead, paused or hung as it starts hears no news. The cure that had been described is to shut it when its relay dies.
+
+**It was built as a trial:** each read and write looked for the relay's lock, and shut the session if that was gone. `standbys/cut-off-lagging-primary-confirms` then passed. It was not merged, for two reasons.
+
+- **It cannot keep the promise that commits go on while the relay is away.** Take two runs in which a's relay is killed and a program there then commits. In one, b has been promoted meanwhile. Programs use no network, so a has the same bytes in both, and must confirm in both or in neither.
+  The trial confirmed in neither. A tester's script for a parted host, which commits on a just after its relay's death, could no longer be set up. After any restart of its relay, the primary would also wait for every standby, so one that is down would stop it. That is worse than a quorum on the one count for which lagging standbys are chosen.
+- **It cures only a death.** A relay that is paused or hung keeps its lock. With a hung disk, a relay that was restarted never came to listen, and the readers there stayed stale.
+
+A lease would cover all three: programs stop once the relay has not run for 4 s, and a forced promotion waits 5 s for a silent host. It was not built. It turns "commits go on" into "commits go on for 4 s", puts a clock on every read and commit, and still does nothing for a partition.
+So the loss can be traded for that promise, but not cured beside it. It stays open, and a quorum has neither problem.
+
+## A voter that is restored while its links live
+
+[The described cure](bugs/what-no-host-can-know.md) is for a voter to finish a round trip to every other voter between each sync and its acknowledgement, or else wait until that link has timed out. It was weighed again by reading, and not built.
+
+- It would work, and no cheaper variant does. To send a byte on each link without waiting fails if that one link is cut, since the restored voter and its peer are then again as in a run with no commit.
+- It cannot stand beside what a quorum is for. A voter cannot tell a peer that is paused from one that has missed its byte. So the pause or loss of *any* one standby would stop all commits for a link's timeout, and every commit would wait for the slowest voter.
+
+It stays open, with its script.

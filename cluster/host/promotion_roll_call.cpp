@@ -32,20 +32,27 @@ std::vector<Answer> PromotionRollCall::ask() {
   return answers;
 }
 
-void PromotionRollCall::take(LaggingHost& host) {
+void PromotionRollCall::take(LaggingHost& host, const std::function<void(bool)>& show_as_candidate) {
   std::optional<Time> deadline;
   if (!accepts_loss_) deadline = steady_now() + planned_patience;
+  bool is_shown = true;
   for (int clean_rounds = 0; clean_rounds < 2;) {
+    show_as_candidate(is_shown);
     const Time since = steady_now();
-    for (const Answer& answer : ask()) host.hear(answer);
+    const std::vector<Answer> answers = ask();
+    for (const Answer& answer : answers) host.hear(answer);
     host.check_may_be_promoted(accepts_loss_);
     const std::string objection = host.objection(accepts_loss_, since);
     if (objection.empty()) {
       addresses_ = answered_;
-      ++clean_rounds;
+      if (std::exchange(is_shown, true)) ++clean_rounds;
       continue;
     }
     clean_rounds = 0;
+    // Of two candidates, the one with the later name stands back.
+    is_shown = std::ranges::none_of(
+        answers, [&](const Answer& answer) { return answer.has_primary && answer.from < own_.name; });
+    show_as_candidate(is_shown);
     if (!deadline) deadline = steady_now() + forced_patience;
     if (steady_now() > *deadline) throw Refused(objection);
     for (const Time end = steady_now() + own_.settings.heartbeat; steady_now() < end;) meanwhile_();

@@ -16,7 +16,9 @@ class PromotionRollCall {
   // Greets all at once. An address whose silence is excused is not asked again.
   std::vector<Answer> ask();
   // Returns once two rounds in a row have left no objection, since a host may be promoted after its answer, while another is awaited.
-  void take(LaggingHost& host);
+  // Both come after `show_as_candidate(true)`, so of two hosts that ask each other at once, one at least sees the other. The caller
+  // takes that back once the promotion shows, or has failed.
+  void take(LaggingHost& host, const std::function<void(bool)>& show_as_candidate);
 
  private:
   RelayOptions own_;

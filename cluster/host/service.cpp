@@ -464,7 +464,7 @@ void Service::take_roll_call(bool accepts_loss) {
   PromotionRollCall(relay_.options(), lagging_.other_addresses(), accepts_loss, [this] {
     relay_.turn();
     tend_lagging(steady_now());
-  }).take(lagging_);
+  }).take(lagging_, [this](bool is_candidate) { relay_.show_as_candidate(is_candidate); });
   if (enrolment_) throw Refused("this host has joined a quorum meanwhile; see `wharf cluster status`");
   if (!lagging_.is_successor()) check_hears_no_primary();
 }
@@ -473,6 +473,7 @@ std::string Service::promote(bool accepts_loss) {
   while (engine_.is_installing()) relay_.turn();
   if (founder_ && !accepts_loss)
     throw Refused("this would found a quorum without the other hosts; give --accept-loss");
+  const ScopeExit stand_back([this]() noexcept { relay_.show_as_candidate(false); });
   take_roll_call(accepts_loss);
   if (founder_) {
     founder_->force(lagging_.known_term());

@@ -315,7 +315,7 @@ void Relay::add_link(Descriptor socket, const Name& peer, const std::string& add
                     .to = peer,
                     .address = options_.address,
                     .standing = standing(),
-                    .has_primary = has_primary(),
+                    .has_primary = has_primary() || is_candidate_,
                     .last_term = engine_.last().term};
   if (fixed_ && host_ != nullptr) greeting.last_term = std::max(greeting.last_term, host_->known_term());
   for (const std::string& url : options_.etcd.endpoints)

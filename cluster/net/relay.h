@@ -57,6 +57,8 @@ class Relay {
 
   // Without etcd, from now on that host hears every greeting, and says whom a primary asks and admits.
   void report_to(RollCallHost& host) { host_ = &host; }
+  // While this holds, its greetings say that it has a primary, so that no other host is promoted or opened.
+  void show_as_candidate(bool is_candidate) { is_candidate_ = is_candidate; }
   // The greeting of a quorum's member, while this host is a primary by itself.
   std::optional<Greeting> take_rival() { return std::exchange(rival_, std::nullopt); }
 
@@ -145,6 +147,7 @@ class Relay {
   Participant* participant_ = nullptr;
   RollCallHost* host_ = nullptr;
   bool awaits_etcd_ = false;
+  bool is_candidate_ = false;
   std::optional<Greeting> invitation_;
   std::optional<Greeting> rival_;
   std::map<Name, Time> shunned_until_;

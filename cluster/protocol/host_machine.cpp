@@ -64,7 +64,8 @@ std::string sign_of_primary(const Answer& answer, const HostState& state, const 
   if (theirs.leads && (theirs.is_open || !was_replaced))
     return "the primary " + who + " is still there; run `wharf cluster demote` on it first";
   if (answer.has_primary && !state.status.standbys.contains(answer.from))
-    return who + " still hears a primary; run `wharf cluster demote` on that first";
+    return who +
+           " still hears a primary, or is being promoted; run `wharf cluster demote` on that primary first";
   return {};
 }
 

@@ -26,7 +26,7 @@ struct Answer {
   Standing standing;
   bool is_in_quorum = false;
   Time asked_at{};           // when the connection was made
-  bool has_primary = false;  // it has a link to one, which has lately shown a sign of life
+  bool has_primary = false;  // it has a link to one that has lately shown life, or is being promoted
   uint64_t known_term = 0;   // the latest that it has heard of, which need not be its own
 
   uint64_t latest_term() const { return std::max(standing.term, known_term); }

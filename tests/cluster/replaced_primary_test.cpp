@@ -1,4 +1,5 @@
 // A host that is told of a later primary stops, and nobody is promoted beside a live one.
+#include <list>
 #include <thread>
 
 #include "attach/relay_lock.h"
@@ -196,6 +197,27 @@ TEST_F(Promotion, IsRefusedOnAHostThatHasPartedFromALivePrimary) {
   std::this_thread::sleep_for(2 * Settings().silence);  // in which it is sent no commit
   a_.expect_command({"promote", "--accept-loss"}, 2, "run `wharf cluster demote` on");
   EXPECT_TRUE(glance_at(b_.path()).confirms_alone);
+}
+
+TEST_F(Promotion, SucceedsOnOnlyOneOfTwoHostsThatAreToldToAtOnce) {
+  a_.kill();
+  for (Site* host : {&b_, &c_}) host->await_status(1, "has no link to the primary");
+  int promoted = 0;
+  await("a promotion", [&] {
+    std::list<wharf::test::Process> commands;
+    for (const Site* host : {&b_, &c_}) {
+      commands.emplace_back([&] {
+        execute_into(directory_.file("said"), {WHARF_COMMAND, "cluster", "promote", host->path(),
+                                               "--accept-loss", "--timeout", "120"});
+      });
+    }
+    for (wharf::test::Process& command : commands) {
+      command.join();
+      if (command.has_succeeded()) ++promoted;
+    }
+    return promoted != 0;
+  });
+  EXPECT_EQ(promoted, 1) << file_text(directory_.file("said"));
 }
 
 TEST_F(Promotion, WithNoRelayIsRefusedBesideALivePrimary) {
