@@ -40,7 +40,8 @@ def succeeds(*words: object) -> bool:
 class Hosts(Case):
     def setUp(self) -> None:
         super().setUp()
-        self.addCleanup(subprocess.run, [Path(__file__).parents[1] / "support/remove-marks.sh", self.folder])
+        remove_marks = Path(__file__).parents[1] / "support/remove-marks.sh"
+        self.addCleanup(lambda: subprocess.run([remove_marks, self.folder]))
 
     def start_relay(self, *words: object) -> subprocess.Popen[bytes]:
         relay = subprocess.Popen([RELAY, *map(str, words)], env=ON_SYSTEM_SQLITE)

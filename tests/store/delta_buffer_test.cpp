@@ -100,11 +100,19 @@ TEST_F(DeltaBuffersInUse, ScatteredChangesCostLessThanABlockEach) {
   constexpr int sweeps = 10;
   constexpr int changes = 100;
   uint64_t written = 0;
+  // A thread zeroes the log's next segment for itself if the filler is late.
+  static thread_local uint64_t zeros = 0;
+  instrumented::on_step([](std::string_view step) {
+    thread_local std::optional<uint64_t> before;
+    if (!before && (step == "segments.before_fill" || step == "segments.fills_directly"))
+      before = bytes_written_by_thread();
+    if (before && step == "segments.filled") zeros += bytes_written_by_thread() - *std::exchange(before, {});
+  });
   for (int sweep = 0; sweep < sweeps; ++sweep) {
     change_rows(changes);  // which thread writes how much of the log depends on timing
-    const uint64_t before = bytes_written_by_thread();
+    const uint64_t before = bytes_written_by_thread() - zeros;
     db().checkpoint();
-    written += bytes_written_by_thread() - before;
+    written += bytes_written_by_thread() - zeros - before;
   }
   EXPECT_GT(written, 0U);
   EXPECT_LT(written, sweeps * changes * grid_.page_bytes * 5 / 4);  // with their own records in the log
