@@ -33,5 +33,5 @@ with tempfile.TemporaryDirectory(dir=".") as folder, wharf.open(folder + "/x") a
 work=$(mktemp -d "${SCRATCH:-${TMPDIR:-/tmp}}/wharf-fault-XXXXXX")
 # A script that mounts or starts something defines its own tidy().
 tidy() { :; }
-trap 'tidy; kill -9 $(jobs -p) 2>/dev/null; cd /; rm -rf "$work"; "$project/tests/support/remove-marks.sh" "$work"' EXIT
+trap 'tidy; unset LD_PRELOAD; kill -9 $(jobs -p) 2>/dev/null; cd /; rm -rf "$work"; "$project/tests/support/remove-marks.sh" "$work"' EXIT
 cd "$work" || exit 77
