@@ -457,6 +457,9 @@ TEST_F(Privacy, AnotherUsersLogOfSqlitesThatCanHoldAPageStopsTheOpen) {
   as(bob, [&] { write_file(path_ + "-wal", "\x37\x7f\x06\x82" + std::string(4096, 'p')); });
   ASSERT_EQ(chmod((path_ + "-wal").c_str(), 0644), 0);
   as(alice, [&] { EXPECT_THAT([&] { open(path_); }, FailsWith(Errc::io, "SQLite left this file")); });
+  allow(0660);
+  ASSERT_EQ(chown((path_ + "-wal").c_str(), bob, team), 0);
+  as(alice, [&] { EXPECT_THAT([&] { open(path_); }, FailsWith(Errc::io, "SQLite left this file")); });
 }
 
 TEST_F(Privacy, AGuestsFilesThatCannotBeRemovedAreEmptiedAndUsedAgain) {

@@ -31,7 +31,7 @@ bool Call::is_excused(const Error& error) const {
     case Errc::busy:
       if (std::string_view(error.what()).find("to take back a commit") != std::string_view::npos)
         return disk_failed || world_.scheduler.process().undo_met_damage_at >= start_;
-      if (const std::optional<bool> has_cause = judge_kept_rows(world_, error)) return *has_cause;
+      if (const std::optional<bool> has_cause = judge_kept_rows(world_, error, start_)) return *has_cause;
       // A checkpoint passes on the cause of a commit's doubt.
       if (std::string_view(error.what()).find("until its last commits are confirmed") ==
           std::string_view::npos)

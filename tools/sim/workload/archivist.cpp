@@ -66,6 +66,7 @@ void Archivist::report(Handle& handle, Moment last) {
               .place = "the archive",
               .last_error = "",
               .last_digest = last.digest});
+  if (!status_stored_at_) status_stored_at_ = world_.now();
 }
 
 void Archivist::forget(Database& database) {

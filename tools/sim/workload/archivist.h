@@ -18,8 +18,10 @@ class Archivist {
   void archive(Database& database);
   // If so, a last close may leave the log.
   bool may_have_log_kept() const { return requests_revoked_ != requests_begun_; }
-  // It does so before it writes a status, if it writes any.
-  bool has_asked_for_log() const { return requests_begun_ != 0; }
+  // It asks for the log before it writes a status, if it writes any.
+  bool may_have_lacked_status(platform::Nanos since) const {
+    return requests_begun_ != 0 && status_stored_at_.value_or(since) >= since;
+  }
   // Until then no archive can be behind.
   bool has_written_status() const { return has_written_status_; }
   // A copy of the files brings its own setting back.
@@ -49,6 +51,7 @@ class Archivist {
   uint64_t requests_begun_ = 0, requests_ended_ = 0, requests_revoked_ = 0;  // to keep the log
   CommitNumber reported_ = 0;  // the highest in a status. An archiver that was paused can be behind it
   bool has_written_status_ = false;
+  std::optional<platform::Nanos> status_stored_at_;  // the first
   bool has_forgotten_ = false;
 };
 

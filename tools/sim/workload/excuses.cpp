@@ -74,7 +74,8 @@ bool excused(World& world, const Error& error, const Attempt& attempt) {
   const bool interrupted = world.scheduler.process().interrupted_at >= attempt.start;
   switch (error.code()) {
     case Errc::busy:
-      if (const std::optional<bool> has_cause = judge_kept_rows(world, error)) return *has_cause;
+      if (const std::optional<bool> has_cause = judge_kept_rows(world, error, attempt.start))
+        return *has_cause;
       return may_time_out(world, attempt) || injector.disk_full_since(attempt.start) ||
              (attempt.opening && injector.recovery_paused_since(attempt.start)) ||
              (attempt.opening && kept_out_by_paused_holders(world, attempt)) ||
@@ -125,12 +126,12 @@ bool checkpoint_should_have_had_room(const World& world, const Error& error) {
 
 }  // namespace
 
-std::optional<bool> judge_kept_rows(const World& world, const Error& error) {
+std::optional<bool> judge_kept_rows(const World& world, const Error& error, Nanos since) {
   const std::string_view text = error.what();
   if (text.find("keeps erased rows for the archive") != std::string_view::npos)
     return world.archivist.has_written_status();
   if (text.find("an archive whose status is missing") != std::string_view::npos)
-    return world.archivist.has_asked_for_log();
+    return world.archivist.may_have_lacked_status(since);
   if (text.find("was left by another database or session") == std::string_view::npos) return std::nullopt;
   return world.files.has_had_name_with(concat(log_ending, "-"));
 }

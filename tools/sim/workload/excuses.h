@@ -39,7 +39,7 @@ class ExclusiveScope {
 void require_excuse(World& world, const Error& error, const Attempt& attempt);
 
 // If the error is that a compaction has left erased rows in a log, whether there can be such a log.
-std::optional<bool> judge_kept_rows(const World& world, const Error& error);
+std::optional<bool> judge_kept_rows(const World& world, const Error& error, Nanos since);
 
 // The two final answers that a ticket can get in place of a confirmation.
 bool says_forgotten(const Error& error);
