@@ -1,7 +1,10 @@
 #include "python/bodies.h"
 
+#include <algorithm>
 #include <climits>
 #include <list>
+
+#include "python/given_transactions.h"
 
 namespace wharf::python {
 namespace {
@@ -28,6 +31,7 @@ destructor pythons_finalizer;
 // Greenlets may end a thread's bodies in any order.
 thread_local int bodies_on_this_thread = 0;
 thread_local int programs_tracking_depth = 0;
+thread_local bool is_tracking_paused = false;
 
 class RunningBody {
  public:
@@ -60,7 +64,11 @@ class RunningBody {
  private:
   static Caller new_caller() {
     Ref function = own(PyObject_CallMethod(loose_ends, "new_caller", nullptr));
-    Ref mark = own(PyObject_GetAttrString(PyFunction_GetCode(function.get()), "co_filename"));
+    // The mark is a copy of the name. Python would intern one that it was given, and profilers can save no subclass of str.
+    auto* const code = reinterpret_cast<PyCodeObject*>(PyFunction_GetCode(function.get()));
+    Ref mark = own(PyUnicode_DecodeFSDefault(
+        PyBytes_AS_STRING(own(PyUnicode_EncodeFSDefault(code->co_filename)).get())));
+    Py_SETREF(code->co_filename, share(mark.get()).release());
     const Py_ssize_t references = Py_REFCNT(mark.get());
     return {std::move(function), std::move(mark), references};
   }
@@ -69,22 +77,43 @@ class RunningBody {
   std::list<Caller>::iterator caller_;
 };
 
-// Tells the transactions of the bodies that made it, and any that it holds itself, which may be a `with` block's.
-void note_dropped(PyObject* coroutine, PyObject* frame) {
+// For gc.callbacks. The finalizers of a collection run on top of whichever body set it off, and are no part of it.
+PyObject* pause_tracking(PyObject* /*module*/, PyObject* arguments) {
+  PyObject* phase = nullptr;
+  PyObject* counts = nullptr;
+  if (PyArg_ParseTuple(arguments, "UO", &phase, &counts) == 0) return nullptr;
+  int& depth = PyThreadState_Get()->coroutine_origin_tracking_depth;
+  if (std::exchange(is_tracking_paused, false))
+    depth = bodies_on_this_thread > 0 ? INT_MAX : programs_tracking_depth;
+  if (bodies_on_this_thread > 0 && depth == INT_MAX &&
+      PyUnicode_CompareWithASCIIString(phase, "start") == 0) {
+    is_tracking_paused = true;
+    depth = 0;
+  }
+  return none().release();
+}
+
+// A failure to tell counts as no, so that the body is refused.
+bool is_interrupted(PyObject* origin, Py_ssize_t mark_at) {
+  PyObject* const answer = PyObject_CallMethod(loose_ends, "is_interrupted", "On", origin, mark_at);
+  if (answer == nullptr) PyErr_WriteUnraisable(loose_ends);
+  return answer != nullptr && own(answer).get() == Py_True;
+}
+
+// Tells the transactions of the bodies that made it, and any that it was given, which may be a `with` block's.
+void note_dropped(PyObject* coroutine) {
   const Ref origin = own(PyObject_GetAttrString(coroutine, "cr_origin"));
   const Ref description = own(PyObject_Repr(coroutine));
+  for (const Ref& given : transactions_given_to(coroutine))
+    Holder::of(given.get()).dropped_work = share(description.get());
   for (Py_ssize_t at = 0; origin.get() != Py_None && at < PyTuple_GET_SIZE(origin.get()); ++at) {
-    const PyObject* const file = PyTuple_GET_ITEM(PyTuple_GET_ITEM(origin.get(), at), 0);
-    for (const Caller& caller : running_callers) {
-      if (caller.mark.get() == file) caller.serves->dropped_work = share(description.get());
-    }
+    PyObject* const file = PyTuple_GET_ITEM(PyTuple_GET_ITEM(origin.get(), at), 0);
+    const auto is_its_caller = [&](const Caller& caller) { return caller.mark.get() == file; };
+    if (std::ranges::none_of(running_callers, is_its_caller) || is_interrupted(origin.get(), at)) continue;
+    // Other threads may have run meanwhile.
+    const auto caller = std::ranges::find_if(running_callers, is_its_caller);
+    if (caller != running_callers.end()) caller->serves->dropped_work = share(description.get());
   }
-  const visitproc tell = [](PyObject* held, void* text) {
-    if (is_transaction(held)) Holder::of(held).dropped_work = share(static_cast<PyObject*>(text));
-    return 0;
-  };
-  for (PyObject* const holder : {coroutine, frame})  // which of them has the variables depends on the release
-    Py_TYPE(holder)->tp_traverse(holder, tell, description.get());
 }
 
 // Python has no hook for a coroutine that is dropped, so this comes before its own finalizer.
@@ -93,7 +122,7 @@ void finalize_coroutine(PyObject* coroutine) {
   PyErr_Fetch(raised.data(), &raised[1], &raised[2]);
   Py_XDECREF(guarded([&] {
     Ref frame = own(PyObject_GetAttr(coroutine, frame_attribute));
-    if (frame.get() != Py_None) note_dropped(coroutine, frame.get());
+    if (frame.get() != Py_None) note_dropped(coroutine);
     return frame;
   }));
   PyErr_Restore(raised[0], raised[1], raised[2]);
@@ -123,7 +152,14 @@ Ref run_body(PyObject* body, Transaction& transaction, PyObject* item) {
 }
 
 void refuse_queued_work(PyObject* transaction) {
-  own(PyObject_CallMethod(loose_ends, "refuse_queued", "O", transaction));
+  const Ref queued = own(PyObject_CallMethod(loose_ends, "queued_work", "O", transaction));
+  for (Py_ssize_t at = 0; at < PyList_GET_SIZE(queued.get()); ++at) {
+    PyObject* const pair = PyList_GET_ITEM(queued.get(), at);
+    PyObject* const work = PyTuple_GET_ITEM(pair, 0);
+    for (const Ref& given : transactions_given_to(work, PyTuple_GET_ITEM(pair, 1))) {
+      if (given.get() == transaction) own(PyObject_CallMethod(loose_ends, "refuse", "(O)", work));
+    }
+  }
 }
 
 // A program may confine itself later, and then could not import it.
@@ -131,6 +167,10 @@ void watch_for_unfinished_work() {
   if (loose_ends != nullptr) return;
   frame_attribute = own(PyUnicode_InternFromString("cr_frame")).release();
   loose_ends = own(PyImport_ImportModule("wharf._loose_ends")).release();
+  static PyMethodDef on_collection{"pause_tracking", pause_tracking, METH_VARARGS, nullptr};
+  const Ref callbacks = own(PyObject_GetAttrString(own(PyImport_ImportModule("gc")).get(), "callbacks"));
+  own(PyObject_CallMethod(callbacks.get(), "append", "O",
+                          own(PyCFunction_New(&on_collection, nullptr)).get()));
   pythons_finalizer = std::exchange(PyCoro_Type.tp_finalize, finalize_coroutine);
 }
 

@@ -1,8 +1,8 @@
 // Runs the body of an update, and refuses one that leaves work unfinished.
 //
 // While a body runs, Python records in each coroutine that its thread makes the file names of the frames that made it. The body
-// is called through a frame whose file name is a string of its own, the mark. So its coroutines hold the mark, and no others do,
-// whatever the collector and other threads have done meanwhile. A mark that nothing else holds proves that none is left.
+// is called through a frame whose file name is a string of its own, the mark. So its coroutines hold the mark, and those of other threads
+// and of a collection's finalizers do not. A mark that nothing else holds proves that none is left.
 #pragma once
 
 #include "python/objects.h"

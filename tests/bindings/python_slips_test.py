@@ -3,11 +3,14 @@
 import asyncio
 import contextlib
 import contextvars
+import cProfile
 import functools
 import gc
 import io
 import itertools
 import os
+import pstats
+import signal
 import subprocess
 import sys
 import threading
@@ -211,6 +214,15 @@ class Bodies(DatabaseTest):
         async def credit_current() -> None:
             credit(current.get())
 
+        async def wrapper(*arguments: wharf.Transaction, **keywords: wharf.Transaction) -> None:
+            await credit_later(*arguments, **keywords)
+
+        def in_a_closure(txn: wharf.Transaction) -> Coroutine[None, None, None]:
+            async def inner() -> None:
+                credit(txn)
+
+            return inner()
+
         def in_a_block(body: Callable[[wharf.Transaction], object]) -> None:
             with self.db.begin() as txn:
                 body(txn)
@@ -219,6 +231,13 @@ class Bodies(DatabaseTest):
             loop = asyncio.get_running_loop()
             loose_ends: list[Callable[[wharf.Transaction], object]] = [
                 credit_later,
+                wrapper,
+                in_a_closure,
+                lambda txn: asyncio.to_thread(credit, txn),
+                lambda txn: asyncio.to_thread(functools.partial(credit, txn=txn)),
+                lambda txn: loop.create_task(asyncio.wait_for(credit_later(txn), 600)),
+                lambda txn: loop.create_task(wrapper(txn=txn)),
+                lambda txn: loop.create_task(asyncio.to_thread(lambda: credit(txn))),
                 lambda txn: loop.create_task(credit_later(txn)),
                 lambda txn: (current.set(txn), loop.create_task(credit_current())),
                 lambda txn: loop.call_soon(credit, txn),
@@ -240,6 +259,66 @@ class Bodies(DatabaseTest):
             warnings.simplefilter("ignore", RuntimeWarning)
             asyncio.run(try_each())
         self.assertEqual(self.rows(), {b"credit": b""})
+
+    def test_a_block_may_start_work_that_only_shares_its_globals_or_an_object(self) -> None:
+        program = """if True:
+            import asyncio, sys, types, wharf
+            db, store, cycle = wharf.open(sys.argv[1]), types.SimpleNamespace(), []
+            cycle.append(cycle)
+            async def mail(*_): pass
+            async def main():
+                global txn
+                with db.begin() as txn:
+                    store.txn = txn
+                    mail(store, cycle)
+                    task = asyncio.create_task(mail(store, cycle, mail))
+                await task
+            asyncio.run(main())"""
+        subprocess.run([sys.executable, "-Wignore", "-c", program, self.path], check=True)
+
+    def test_the_coroutines_of_a_finalizer_or_a_signal_handler_are_not_the_bodys(self) -> None:
+        kept: list[Coroutine[None, None, None]] = []
+
+        def make_and_drop(*_: object) -> None:
+            kept.append(asyncio.sleep(0))
+            asyncio.sleep(0).send(None)
+
+        class Client:
+            def __del__(self) -> None:
+                make_and_drop()
+
+        def collect() -> None:
+            cycle: list[object] = [type("Garbage", (), {"__del__": make_and_drop})()]
+            cycle.append(cycle)
+            del cycle
+            gc.collect()
+
+        def handle_signal(*_: object) -> None:
+            make_and_drop()
+
+        def body(interrupt: Callable[[], object], slips: bool, txn: wharf.Transaction) -> None:
+            txn.put(self.table, b"half" if slips else b"%d" % len(kept), b"")
+            interrupt()
+            if slips:
+                asyncio.sleep(0).send(None)
+
+        before = signal.signal(signal.SIGUSR1, functools.partial(handle_signal))
+        self.addCleanup(signal.signal, signal.SIGUSR1, before)
+        for interrupt in collect, Client, functools.partial(signal.raise_signal, signal.SIGUSR1):
+            with self.subTest(interrupt):
+                self.db.update(functools.partial(body, interrupt, False))
+                with self.assertRaisesRegex(TypeError, "has not finished"):
+                    self.db.update(functools.partial(body, interrupt, True))
+        for coroutine in kept:
+            coroutine.close()
+        self.assertEqual(list(self.rows()), [b"0", b"2", b"4"])
+        self.assertEqual(sys.get_coroutine_origin_tracking_depth(), 0)
+
+    def test_a_profile_of_a_body_can_be_saved(self) -> None:
+        profile, path = cProfile.Profile(), f"{self.path}.profile"
+        profile.runcall(self.db.update, lambda txn: txn.put(self.table, b"k", b"v"))
+        profile.dump_stats(path)
+        self.assertIn("<lambda>", pstats.Stats(path).get_stats_profile().func_profiles)
 
     def test_a_body_that_keeps_its_transaction_imports_nothing(self) -> None:
         program = (

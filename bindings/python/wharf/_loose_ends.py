@@ -1,10 +1,12 @@
 """Finds work that the body of an update has started, and has not finished. See ../bodies.h."""
 
+import functools
 import gc
 import inspect
+import signal
 import sys
 from collections.abc import Callable, Sequence
-from types import AsyncGeneratorType, CellType, CoroutineType, FunctionType, GeneratorType, ModuleType
+from types import AsyncGeneratorType, CodeType, CoroutineType, FunctionType, GeneratorType, ModuleType
 from typing import NoReturn
 
 _STEPS_MAX = 3  # from a generator to the transaction, as through `self` and its dictionary
@@ -12,20 +14,16 @@ _STEPS_FROM_BODY_MAX = 8  # the same, through the closures that wrap a method
 _REFERENTS_MAX = 256  # a larger object is taken for data, and is not searched
 
 
-class _Mark(str):
-    """A file name that Python does not intern."""
-
-
 def _call_body(body: Callable[..., object], *arguments: object) -> object:
     return body(*arguments)
 
 
 def new_caller() -> Callable[..., object]:
-    code = _call_body.__code__
-    return FunctionType(code.replace(co_filename=_Mark(code.co_filename)), globals())
+    """With a code object of its own."""
+    return FunctionType(_call_body.__code__.replace(), globals())
 
 
-def _refuse(work: object) -> NoReturn:
+def refuse(work: object) -> NoReturn:
     raise TypeError(
         f"{work!r} has not finished, so nothing was committed; call plain functions that have done their "
         "work when they return, and start other work outside the transaction"
@@ -76,13 +74,33 @@ def _leads_to(
     return False
 
 
+def _code_of(handler: object) -> CodeType | None:
+    while isinstance(handler, functools.partial):
+        handler = handler.func
+    if callable(handler) and not inspect.isroutine(handler):
+        handler = type(handler).__call__
+    # A decorator's own code may serve functions that a body calls, too.
+    return getattr(inspect.unwrap(handler), "__code__", None) if callable(handler) else None
+
+
+def is_interrupted(origin: Sequence[tuple[str, int, str]], mark_at: int) -> bool:
+    """Whether a finalizer or a signal handler made the coroutine, on top of the body's frames."""
+    codes = (_code_of(signal.getsignal(number)) for number in signal.valid_signals())
+    in_handlers = {
+        (code.co_filename, line, code.co_name) for code in codes if code for _, _, line in code.co_lines()
+    }
+    return any(frame[2] == "__del__" or frame in in_handlers for frame in origin[:mark_at])
+
+
 def refuse_coroutines(mark: str, start: object) -> None:
     """`start` is a container that was made just before the body ran."""
     for work in _made_since(start)[0]:
-        if type(work) is not CoroutineType or not any(frame[0] is mark for frame in work.cr_origin or ()):
+        if type(work) is not CoroutineType:
             continue
-        if work.cr_frame is not None:
-            _refuse(work)
+        origin = work.cr_origin or ()
+        for at, frame in enumerate(origin):
+            if frame[0] is mark and work.cr_frame is not None and not is_interrupted(origin, at):
+                refuse(work)
 
 
 def refuse_generators(txn: object, body: object, start: object) -> None:
@@ -98,27 +116,21 @@ def refuse_generators(txn: object, body: object, start: object) -> None:
             and _leads_to(body, txn, _STEPS_FROM_BODY_MAX, _held_or_named_by)
         )
         if not is_callers:
-            _refuse(work)
+            refuse(work)
 
 
-def _is_given(work: object, txn: object) -> bool:
-    """Whether it has the transaction as an argument, or in its closure."""
-    held = [*_held_by(work), *_held_by(getattr(work, "cr_frame", None))]
-    held += [each for holder in held if type(holder) in (CellType, tuple) for each in _held_by(holder)]
-    return any(each is txn for each in held)
-
-
-def refuse_queued(txn: object) -> None:
-    """For a callback, or a task that has not begun, in the queue of this thread's event loop."""
+def queued_work(txn: object) -> list[tuple[object, object]]:
+    """The callbacks, and tasks that have not begun, of this thread's event loop, each with its arguments."""
     asyncio = sys.modules.get("asyncio")
     loop = getattr(asyncio, "_get_running_loop", lambda: None)()
+    queued = []
     for handle in list(getattr(loop, "_ready", ())):
-        work = handle._callback
+        work, arguments = handle._callback, handle._args
         if get_coroutine := getattr(getattr(work, "__self__", None), "get_coro", None):
             work = get_coroutine()
             if type(work) is not CoroutineType or inspect.getcoroutinestate(work) != inspect.CORO_CREATED:
                 continue
-            if any(each is txn for each in handle._context.values()):
-                _refuse(work)
-        if _is_given(work, txn) or any(each is txn for each in handle._args or ()):
-            _refuse(work)
+            # Nothing shows whether it will read the context variable.
+            arguments = [each for each in handle._context.values() if each is txn]
+        queued.append((work, arguments))
+    return queued

@@ -35,6 +35,11 @@ def begun_task():
         txn.put(table, b"credit", b"1")
     asyncio.ensure_future(task(current))
 
+def dropped_coroutine():
+    async def work():
+        credit()
+    work()
+
 def body(txn, leave):
     global current
     current = txn
@@ -51,7 +56,8 @@ async def in_a_block(leave):
 
 halves = []
 for name, run, leave in [("a dropped generator", in_a_body, dropped_generator), ("an indirect callback", in_a_body, indirect_callback),
-                         ("a failed task", in_a_body, failed_task), ("a block's begun task", in_a_block, begun_task)]:
+                         ("a failed task", in_a_body, failed_task), ("a block's begun task", in_a_block, begun_task),
+                         ("a block's dropped coroutine that uses a global", in_a_block, dropped_coroutine)]:
     with contextlib.suppress(TypeError):
         asyncio.run(run(leave))
     with db.begin() as txn:
