@@ -63,6 +63,12 @@ void give_up_tentative_transaction(Database& database) {
   ExclusiveGate::evict_own_tentative(Database::State::engine_behind(database).handle().log().region());
 }
 
+bool keeps_others_out(const Transaction& transaction) {
+  txn::Workspace& workspace = *Snapshot::State::behind(transaction)->workspace;
+  if (const Atomic<uint64_t>* const lock = workspace.forwarding().lock) return lock->load() != 0;
+  return ExclusiveGate::holder(workspace.handle().log().region()) == workspace.lane().slot();
+}
+
 bool set_flag(const Snapshot& snapshot, bool is_flagged) {
   const std::shared_ptr<Snapshot::State>& state = Snapshot::State::behind(snapshot);
   if (!state || !state->open || state->engine->inherited()) return false;

@@ -36,6 +36,8 @@ bool has_exclusive_transaction(Database& database);
 uint32_t exclusive_transactions_begun(Database& database);  // by all processes. It wraps, and is only a hint
 // Lets others in at once, if one of this handle's is tentative. Any thread may call it.
 void give_up_tentative_transaction(Database& database);
+// For an exclusive transaction: what Transaction::confirm would answer, but it stays tentative.
+bool keeps_others_out(const Transaction& transaction);
 
 // Shows every process that a snapshot is open, with no system call. Take the flag off before the snapshot ends. False, with no
 // flag set, for an onlooker's snapshot, and for one that has ended or was inherited.

@@ -1,4 +1,5 @@
 // Who waits for whom, and who is refused.
+#include <fcntl.h>
 #include <poll.h>
 
 #include <csignal>
@@ -346,6 +347,29 @@ TEST_F(Locks, ARollbackModeExcludesAQueryThatWasRunningBeforeItWasSet) {
       EXPECT_EQ(code_of(writer, "update t set n = n + 1"), SQLITE_OK) << mode;
     }
   }
+}
+
+TEST_F(Locks, AReaderThatLosesItsTurnBeforeItsLockSeesWhatWasCommittedMeanwhile) {
+  SqlConnection reader = connect();
+  const SqlConnection writer = connect();
+  reader.run("pragma journal_mode = delete; select 1 from t limit 1");
+  // The lock of a commit that has passed its turn on, and has yet to unlock.
+  const int last_writer = open(dir_.file().c_str(), O_RDONLY | O_CLOEXEC);
+  const struct flock range {
+    .l_type = F_RDLCK, .l_whence = SEEK_SET, .l_start = (off_t{1} << 50) + 3, .l_len = 1
+  };
+  ASSERT_EQ(fcntl(last_writer, F_OFD_SETLK, &range), 0);
+  bool has_paused = false;
+  const InPlaceOfSleep pause(reader, [&] {
+    if (std::exchange(has_paused, true)) return;
+    std::jthread([&] { writer.run("update t set n = 1"); }).join();
+    close(last_writer);
+  });
+  reader.run("begin");
+  EXPECT_EQ(reader.number("select min(n) from t"), 1);
+  EXPECT_TRUE(has_paused);
+  reader.run("update t set n = n + 1; commit");
+  EXPECT_EQ(sum(), 2000);
 }
 
 TEST_F(Locks, AQueryOfAProcessThatHasDiedExcludesNobody) {
