@@ -21,4 +21,4 @@ About 28,000 more runs, from 41900000000, were aimed at recoveries, closes, comp
 The first has no test. A print in the run showed the thread's long sleep, but any extra step changes the run's later faults, so a replay cannot show the cure. My first guess, a crowd's longer delay, was wrong.
 
 In 41100002746, the segment's first sector had rotted in one copy. A process wrote zeros over it and was killed, and a recovery's sync failed to store them. The next recovery read the zeros from the page cache, so it wrote no end mark, and they were then evicted.
-When the other copy rotted too, the segment looked like a lost generation. A recovery compares only the segments that it needs with the disk. Comparing the start of every other one should cure it, for two direct reads a segment at each recovery. That was not tried.
+When the other copy rotted too, the segment looked like a lost generation. A recovery compares only the segments that it needs with the disk. Comparing the start of every other one should cure it, for two direct reads a segment at each recovery. That was [done later](bugs/free-segment-passes-for-a-lost-generation.md).
