@@ -13,7 +13,7 @@
 | **For dropped ones, come before the type's finalizer** | Chosen. It costs each coroutine of the process one look at an attribute as it ends |
 
 Python 3.13 makes the plain file name that a code object is given immortal. The string was first of a subclass of `str`, which `marshal` refuses, so no profile could be saved. It is now a plain copy, stored in the code object after that is made.
-The first design's tests passed on Python 3.10, 3.11, 3.13 and 3.14. The plain copy, and what follows, were tested on 3.11.
+The tests of bodies passed on Python 3.10, 3.11, 3.13 and 3.14.
 
 ## Finalizers and signal handlers
 

@@ -35,7 +35,7 @@ A flag names its handle, so it ends with that, whoever takes the slot next. A re
 ## Two files
 
 An order among files does not help, since a write must wait in any order. Detecting cycles needs a word for each waiting holder. So a query never waits while its thread has another turn, and a writer that must wait gives up its thread's tentative turns.
-A query that has led to a write still gets 10 ms, because the transaction ahead of it commits its files one by one.
+A query that has led to a write still gets a short wait, because the transaction ahead of it commits its files one by one. The first table has 10 ms of polling.
 
 | transactions of 8 processes in 3 s, and how many failed | SQLite | before | after |
 |---|--:|--:|--:|
@@ -43,6 +43,14 @@ A query that has led to a write still gets 10 ms, because the transaction ahead 
 | read either, then write the other | 4,996, 0 | 2,036, 0 | 5,521, 0 |
 | a mixture of those | 3,935, 0 | 11, 0 | 4,466, 0 |
 | read and write both, in one order | 3,584, 49,976 | 3,004, 0 | 2,976, 0 |
+
+Polling lost to the second file's own line. These are single runs on a busy machine:
+
+| that query's wait | refused, in one order beside 3 writers of the second file | transactions in 3 s, when one query leads to a write on either file and then only reads the other |
+|---|--:|--:|
+| 10 ms of polling | 48 of 783 | 556 and 622 |
+| 100 ms in the line | 0 of 3,231 | 65 |
+| **100 ms in the line, or 10 ms if no write followed it the last time that it had another turn** | 0 of 5,367 | 314 |
 
 ## Busy handlers
 

@@ -80,6 +80,7 @@ bool has_other_files(sqlite3* connection) {
 
 Intent Forecast::begin(sqlite3* connection) {
   first_query_.reset();
+  beside_other_turn_.reset();
   is_unsure_ = false;
   const bool stands_alone = sqlite3_get_autocommit(connection) != 0;
   // The search costs a reader 20 ns for each statement that it has prepared. SQLite retries a lone one by itself.
@@ -103,13 +104,19 @@ Intent Forecast::begin(sqlite3* connection) {
   return reads < reads_of_a_reader ? Intent::may_write : Intent::reads;
 }
 
+bool Forecast::note_other_turn() {
+  return reads_after(beside_other_turn_.emplace(~first_query_.value_or(0))) != reads_of_a_reader;
+}
+
 void Forecast::note_write() {
+  if (const auto hash = std::exchange(beside_other_turn_, {})) set_reads_after(*hash, has_written);
   reads_in_a_row_ = 0;
   if (first_query_) set_reads_after(*first_query_, has_written);
   first_query_.reset();
 }
 
 void Forecast::end(bool held_others_up) {
+  if (const auto hash = std::exchange(beside_other_turn_, {})) set_reads_after(*hash, reads_of_a_reader);
   reads_in_a_row_ = std::min<uint32_t>(reads_in_a_row_ + 1, reads_of_a_reader);
   if (!first_query_) return;
   const uint16_t reads = reads_after(*first_query_);

@@ -21,6 +21,8 @@ enum class Intent {
 class Forecast {
  public:
   Intent begin(sqlite3* connection);
+  // Its query comes while the thread has another file's turn. False if, the last time that it did so, no write followed.
+  bool note_other_turn();
   void note_write();
   // A backup writes with no statement to show it, and a statement may write to another file alone. Those pass for queries
   // until they are refused. They may then be about to try again, and must not be mistaken twice.
@@ -31,7 +33,8 @@ class Forecast {
   bool may_pass_queries() const { return !first_query_ || is_unsure_; }  // its statement writes to some file
 
  private:
-  std::optional<uint32_t> first_query_;  // its hash, until the transaction writes
+  std::optional<uint32_t> first_query_;        // its hash, until the transaction writes
+  std::optional<uint32_t> beside_other_turn_;  // a second hash, for what it does then
   uint32_t reads_in_a_row_ = 0;
   bool is_unsure_ = false;
   bool was_refused_ = false;

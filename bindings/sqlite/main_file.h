@@ -80,7 +80,8 @@ class MainFile final : public WalFrames::Pages {
   bool try_lock_as_reader(ClusterWait& wait);
   enum class Turn { taken, none, after_handler };
   Turn ask_for_turn(ClusterWait& wait, Tries& tries);
-  bool becomes_free_within(std::chrono::nanoseconds time) const;
+  bool is_turn_free() const;
+  void give_up_guesses_if_waiting();
   bool try_begin_writing(const std::function<std::chrono::nanoseconds()>& more_time);
   void seal_if_checked();
   int reserve();

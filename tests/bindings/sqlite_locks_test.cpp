@@ -409,6 +409,17 @@ TEST_F(Locks, AQueryDoesNotWaitForATurnWhileItsThreadHasAnotherFiles) {
   }
 }
 
+TEST_F(Locks, AQueryThatHasLedToAWriteJoinsTheLineThoughItsThreadHasAnotherFilesTurn) {
+  const SqlConnection holder = connect(), first(dir_.file("other")), second = connect();
+  const std::string read_then_write = "begin; select n from t where id = 7; update t set n = n + 1; commit";
+  second.run(read_then_write);
+  std::jthread([&] { holder.run("begin; update t set n = n + 1"); }).join();
+  first.run("begin; create table own(n)");
+  const InPlaceOfSleep on_busy(second, [&] { std::jthread([&] { code_of(holder, "commit"); }).join(); });
+  EXPECT_EQ(code_of(second, read_then_write), SQLITE_OK);
+  EXPECT_EQ(sum(), 3000);
+}
+
 TEST_F(Locks, AWriterThatMustWaitGivesUpTheTurnOfItsThreadsQuery) {
   const SqlConnection holder(dir_.file("other")), writer(dir_.file("other"), "wharf", 0), reader = connect();
   std::jthread([&] { holder.run("create table own(n); begin immediate"); }).join();
