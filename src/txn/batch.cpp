@@ -220,8 +220,9 @@ class Batch final : public PendingCommit {
     return false;
   }
 
+  // The batch keeps views of its members' keys, which a spilled row does not outlast.
   static bool is_plain(const WriteSet& writes, const ReadSet& reads) {
-    return txn::is_quick(writes, reads) && writes.names().empty() &&
+    return txn::is_quick(writes, reads) && !writes.has_spilled() && writes.names().empty() &&
            std::ranges::all_of(writes.tables(),
                                [](const auto& table) { return table.second.erased.empty(); });
   }

@@ -124,6 +124,7 @@ class WriteSet {
   Bytes label(const Options& options) const { return sender_ ? sender_->label : options.label; }
   Loans& loans() { return loans_; }
   uint64_t row_count() const;  // an erased range, a load, or a table created or dropped counts as one
+  bool has_spilled() const { return spill_ != nullptr; }
   bool only_erases() const;
   uint64_t version() const { return version_; }  // changes with every write and rollback
 

@@ -3,6 +3,7 @@
 #include "api/state.h"
 #include "tree/node.h"
 #include "tree/remains.h"
+#include "tree/root_record.h"
 #include "tree/space.h"
 #include "tree/tables.h"
 #include "txn/large/chunks.h"
@@ -95,6 +96,20 @@ TEST_F(EmptiedTable, ConflictsWithEarlierReadsThoughItsRootComesBack) {
   EXPECT_TRUE(conflicts(stale));
   EXPECT_EQ(rows(), Rows{});
   compact(db(), {.pace = {.bytes_per_second = 0}});
+}
+
+// Another thread may have done its work. The lane's last commit is then the program's own.
+TEST_F(EmptiedTable, AChunkThatOrdersNothingIsNotRecordedAsUpkeep) {
+  Handle& handle = Database::State::engine_behind(db()).handle();
+  const Handle::LanePtr lane = handle.lane();
+  txn::Chunker(handle).commit(*lane, [](txn::Chunk& pages) {
+    tree::change_root_record(pages, [](tree::RootRecord& root) { ++root.tables_version; });
+  });
+  const CommitNumber before = lane->committer().number() - 1;
+  txn::CommitRuns upkeep;
+  const Deadline deadline = handle.deadline();
+  txn::Chunker(handle, deadline, deadline.left(), &upkeep).commit(*lane, [](txn::Chunk& /*pages*/) {});
+  EXPECT_EQ(upkeep.last_after(lane->committer().tenure(), before), before);
 }
 
 }  // namespace

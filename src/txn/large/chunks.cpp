@@ -88,6 +88,7 @@ LogPosition Chunker::commit(Lane& lane, const std::function<void(Chunk&)>& work,
   // Waiting for room in a small staging buffer keeps flushes short for others. Alone, it only costs a sync for each chunk.
   const uint64_t staging_bytes =
       last_commit_ && !has_had_company_ ? handle_.log().region().header().segment_bytes / 2 : 0;
+  const CommitNumber own_before = lane.committer().number();
   const std::optional<LogPosition> end =
       order_edits(lane.committer(), build, deadline(), shrink, staging_bytes);
   last_ended_at_ = platform::now();
@@ -95,7 +96,9 @@ LogPosition Chunker::commit(Lane& lane, const std::function<void(Chunk&)>& work,
   INVARIANT(end);
   has_had_company_ |= last_commit_ && lane.committer().number() > *last_commit_ + 1;
   last_commit_ = lane.committer().number();
-  if (record_ != nullptr) record_->add(lane.committer().tenure(), *last_commit_);
+  // A chunk with no edits orders nothing, and leaves the number of the lane's last commit.
+  if (record_ != nullptr && *last_commit_ != own_before)
+    record_->add(lane.committer().tenure(), *last_commit_);
   reached("txn.chunk_ordered");
   return end.value();
 }
