@@ -1,6 +1,8 @@
 # The release of 0.9.0
 
-**No known bug loses data or gives a wrong answer. Most speed targets are missed.** The engine and the relay last changed in ad7df3d2, which the independent checks ran on. The timing and the last seeds are of 942318d6, two fixes earlier.
+This describes 0.9.0 before [a round of fixes](bug-round-of-0.9.0.md), which found losses that were not known then.
+
+**No known bug lost data or gave a wrong answer. Most speed targets are missed.** The engine and the relay had last changed in ad7df3d2, which the independent checks ran on. The timing and the last seeds are of 942318d6, two fixes earlier.
 All who checked were models. [performance.md](../docs/performance.md) has the figures, and [known-issues.md](../docs/known-issues.md) every open bug.
 
 ## The checks

@@ -45,7 +45,7 @@ My first version bound every length to the in-use mark if the header needed its 
 
 Between its `open` and its first `write`, `cp` has made a file of no bytes. A program that may create its database makes one there, commits, and loses that commit when the copy arrives. I reproduced it with a copy from a pipe. With `create` off the open is refused.
 
-Nothing can tell that file from one that `mkstemp` made for Wharf to fill. Both are new, empty and open for writing in some process, which in both cases may be another than the opener. Their modes can be the same.
+No test is sure to tell that file from one that `mkstemp` made for Wharf to fill. Both are new, empty and open for writing in some process, which in both cases may be another than the opener. Their modes can be the same.
 Building the database in a new file and renaming that over the name would keep the commit, but then the whole copy would vanish though `cp` succeeded. And an opener that comes a moment sooner finds no file at all, must create one, and is then
 [copied over](limits.md#a-file-is-copied-over-a-live-database). So a test that told the two empty files apart would move the loss by that moment, and not remove it.
 
@@ -55,3 +55,5 @@ There is [a limit](limits.md#a-copy-is-opened-before-it-has-ended) for a copier 
 A kill can fall between any growth and its record, and a record that came first would refuse sound files. So some such case must stay, though a record after each growth would make it rarer. That was not built.
 
 **Tests.** Those of `UnfinishedCopy` failed before. `WithoutFallocate.AFileThatHasLentItsHeadroomIsNotTakenForAnUnfinishedCopy` fails without the new tally.
+
+A model that had not written this tried to refute it. In `/proc`, `cp` has the empty file open only for writing, and a lease is refused while it does. The first misses other users and refuses a program's own `open(path, "w")`, and the second serves only the owner. Either would shorten the window of a slow copier, and neither removes the loss.

@@ -13,3 +13,5 @@ The end could not be kept in the builder's memory. A write that breaks a unique 
 **Cost.** The first batch conflicts with inserts at the table's end, until it has priority. Inserts with random keys still lengthen a build, since those ahead of it are passed once.
 
 Tests: `HalfBuiltIndex.*`.
+
+**Left.** The tester of this fix, a model, showed that the last key bounds only appends at the table's end. Under a key of site and sequence the build still chases any site but the last. No cure was tried, and its script is `everyday/index-build-chases-a-compound-key`.
