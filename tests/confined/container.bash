@@ -76,7 +76,7 @@ set_up() {
   cp "$build"/bin/{wharf,with-call-filter} wharf/bin
   cp -rL "$build/python" wharf
   cp -a "$build/lmdb" wharf
-  find "$build" -maxdepth 2 -name 'libwharf*.so*' -exec cp -a {} wharf/lib \;
+  cp -a "$build"/lib/libwharf.so* wharf/lib
   chmod -R a+rX wharf
   chown $first_id:$((first_id + 50)) data bucket
   chmod 777 data bucket
