@@ -1,6 +1,7 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/statfs.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <bit>
@@ -60,6 +61,7 @@ bool File::is_on_disk(uint64_t offset, ByteSpan bytes) const {
 
 std::vector<ByteRange> File::cached_ranges(ByteRange whole) const {
   constexpr uint64_t step = 4 << 20, page_bytes_min = 4 << 10;
+  const uint64_t page_bytes = sysconf(_SC_PAGESIZE);
   const bool may_ask = !has_call_filter();
   std::vector<ByteRange> ranges;
   for (uint64_t offset = whole.offset, end = round_up(whole.end(), page_bytes_min); offset < end;
@@ -71,10 +73,14 @@ std::vector<ByteRange> File::cached_ranges(ByteRange whole) const {
       is_known = mincore(map(size, Access::read, offset).data(), size, states.data()) == 0;
     };
     if (may_ask) unrecorded("the range then counts as cached", ask, Errc::io);
-    if (is_known && std::ranges::none_of(states, [](unsigned char state) { return state % 2 == 1; }))
-      continue;
+    const auto last = std::find_if(states.rbegin(), states.rend(), [](int state) { return state % 2 == 1; });
+    const uint64_t cached = is_known ? std::min<uint64_t>((states.rend() - last) * page_bytes, size) : size;
+    if (cached == 0) continue;
+    // A page that was written only in part shows as absent, so just a hole is left out. A file's room to grow is one.
+    const bool ends_in_hole =
+        offset + size == end && bytes_before_last_hole(offset + cached, size - cached) == 0;
     if (ranges.empty() || ranges.back().end() != offset) ranges.push_back({offset, 0});
-    ranges.back().size += size;
+    ranges.back().size += ends_in_hole ? cached : size;
   }
   return ranges;
 }
