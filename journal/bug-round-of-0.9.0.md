@@ -36,7 +36,7 @@ Six of the finds in the last four rows were regressions, and one of those lost u
 | `Copies.MissNoPage…`, `LargeCrowd.NapsLonger…`, `Compact.DroppedPages…` | Each test was wrong: it left a commit unconfirmed for a second, took a nap that a bell had ended for a short one, or copied during a checkpoint. The last two causes are from reading | The tests were mended |
 | `Forwarding.UpdatesOnBothHosts…` | An update on the primary now waits for that host's first channel, which the test could hold back | The fixture opens it first |
 | `DeltaBuffersInUse.Scattered…` | It passed its bound by 0.5% once, by about one segment of zeros. By inference the filler was late, so the checkpointing thread wrote them | Those are no longer counted |
-| Two of `Unstored`, and `FailingDisk.AReaderThatCannotWrite…` | A page was written back before its disk failed. **The cause is not proved.** Programs under memory limits ran beside them, and their reclaim wakes the kernel's flushers for every disk | `Unstored` now dirties the page while the disk fails. `FailingDisk` is unchanged |
+| Two of `Unstored`, and `FailingDisk.AReaderThatCannotWrite…` | A page was written back before its disk failed. **The cause is not proved.** Programs under memory limits ran beside them, and their reclaim wakes the kernel's flushers for every disk | `Unstored` now dirties the page while the disk fails. Since 0.9.1 that test of `FailingDisk` does too. It had searched 40 MB of log between the write and the failure |
 | Those of `confined` | Their set-up searched the build's folder for the library, and failed when another test's folder vanished there | It copies from `lib` |
 | `HungryLane.NeverServesAKeptPage…` | A commit timed out waiting for its turn, once, with the shaker's sleeps and every unusual path on. **The cause is not known,** and 1,500 more shaken runs passed | It is a known issue, and the test is unchanged |
 | `Mixtures`, `AgainstAMap`, `LogBytes` and two of `SmallDisk` | They ran out of time under TSan, on crowded cores of a machine with three times as much work as cores | Nothing |
@@ -67,4 +67,7 @@ Each verdict is that of a model that had not written the change.
 | SQLite's rollback modes | Stricter, since it compares with SQLite's own files |
 | Four of SQLite's line | As strict for busy timeouts. **They no longer demand that a program's own handler keeps its place,** which is a weakened promise |
 | The archive's `Copies` and `Listing` | They pinned the bug, and keep their assertions |
-| `DeltaBuffersInUse.Scattered…`, the order in `unstore`, `Forwarding`'s fixture and `confined`'s set-up | **Nobody else has checked these** |
+| `DeltaBuffersInUse.Scattered…` | As strict for a checkpoint's own writes, with the same bound. It leaves out only what the thread writes between the start and the end of a fill. It would no longer notice a checkpoint that always zeroed a segment, which was never its subject |
+| The order in `unstore` | As strict. The disk and the cache end in the same state, and the test still demands that the direct read fails |
+| `Forwarding`'s fixture | Every assertion is unchanged, but it covers less: none of its tests now makes the primary's first call while the relay holds commits back |
+| `confined`'s set-up | As strict. It copies the same three names, and now fails if they are missing |
