@@ -114,8 +114,11 @@ Fate CopyServer::fate_of(const replica::CopyPoint& point) {
   return handle_.ask_history(find).fate;
 }
 
-// A position before which no later commit has changed a page.
+// A position before which no later commit has changed a page. The kept log knows one exactly, and outlasts a relay's landmarks.
 std::optional<LogPosition> CopyServer::position_by(const replica::CopyPoint& point) {
+  if (replica_.place_of(point.place.number) == point.place) {
+    if (const std::optional<LogPosition> end = replica_.end_of(point.place.number)) return end;
+  }
   const Landmarks::Landmark* landmark = landmarks_.find(point.place.number);
   return landmark != nullptr && holds(landmark->point) ? std::optional(landmark->position) : std::nullopt;
 }

@@ -11,26 +11,7 @@ double seconds_in(Time time) {
 
 void describe_election(const Record& record, HostReport& report) {
   for (const Name& name : record.voters) report.voters.push_back(printable(name));
-  if (!record.primary.empty() || !record.winners().empty()) return;
-  std::string missing;
-  std::string unsure;
-  std::string empty;
-  for (const Name& name : record.voters) {
-    const auto found = record.reports.find(name);
-    if (found != record.reports.end() && (found->second.sure || record.peers.at(name).vouched)) continue;
-    std::string& list = found == record.reports.end()     ? missing
-                        : record.reports_empty_disk(name) ? empty
-                                                          : unsure;
-    list += (list.empty() ? "" : ", ") + name;
-  }
-  if (!empty.empty()) report.problems.push_back(printable("these have empty disks: " + empty));
-  if (missing.empty())
-    report.problems.emplace_back(
-        "too many voters have lost commits to elect one; see `wharf cluster promote`");
-  if (!missing.empty()) report.problems.push_back(printable("the election waits for " + missing));
-  if (!missing.empty() && !unsure.empty())
-    report.problems.push_back(
-        printable("these have restarted, and count only if you vouch for their disks: " + unsure));
+  for (const std::string& problem : record.election_problems()) report.problems.push_back(printable(problem));
 }
 
 }  // namespace

@@ -263,18 +263,23 @@ void Etcd::post(std::string transaction, bool surveys, Clock::time_point awaits_
 void Etcd::repeat() {
   if (survey_) {
     for (const Route& route : survey_->routes) {
-      if (!survey_->replies.contains(route)) repeat_to(route);
+      if (!survey_->replies.contains(route)) try_repeat_to(route);
     }
   } else {
-    repeat_to(route_after(attempts_.back().route));
+    Route route = attempts_.back().route;
+    for (size_t left = routes().size(); left > 0 && !try_repeat_to(route = route_after(route));) --left;
   }
   plan_repeat();
 }
 
 // etcd hashes every password that it is sent, even if nobody waits any more. So repeated logins would keep a slow one slow.
-void Etcd::repeat_to(const Route& route) {
-  const auto logs_in_there = [&](const Attempt& each) { return each.is_logging_in && each.route == route; };
-  if (std::ranges::none_of(attempts_, logs_in_there)) attempts_.emplace_back(*this, route);
+bool Etcd::try_repeat_to(const Route& route) {
+  const auto logs_in_there = [&](const Attempt& each) {
+    return each.is_logging_in && !each.has_ended && each.route == route;
+  };
+  if (std::ranges::any_of(attempts_, logs_in_there)) return false;
+  attempts_.emplace_back(*this, route);
+  return true;
 }
 
 // Once every member has the request, the gaps grow, to spare an etcd that is only slow.
@@ -295,6 +300,7 @@ std::optional<EtcdAnswer> Etcd::take_answer() {
     const auto attempt =
         std::ranges::find(attempts_, done->easy_handle, [](const Attempt& each) { return each.easy.get(); });
     if (attempt->try_go_on(*this, done->data.result)) continue;
+    attempt->has_ended = true;
     Reply reply = reply_to(*attempt, done->data.result);
     if (reply.answer.stored) answer_time_ = Clock::now() - attempt->sent_at;
     if (survey_) {

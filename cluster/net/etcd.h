@@ -95,6 +95,7 @@ class Etcd {
     std::string reply;
     bool is_logging_in = false;
     bool has_logged_in = false;
+    bool has_ended = false;
     std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers{nullptr, curl_slist_free_all};
     std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> rule{nullptr, curl_slist_free_all};
     Easy easy;
@@ -110,7 +111,7 @@ class Etcd {
   Route route_after(const Route& route);
   void post(std::string transaction, bool surveys, Clock::time_point awaits_look_up_until);
   void repeat();
-  void repeat_to(const Route& route);
+  bool try_repeat_to(const Route& route);
   void plan_repeat();
   EtcdAnswer await_answer();
   EtcdAnswer ask(std::string transaction);

@@ -38,7 +38,7 @@ auto fields(Value& v) {
   if constexpr (Is<Value, Ack>) return std::tie(v.term, v.round, v.matched, v.synced, v.read_index, v.sure);
   if constexpr (Is<Value, WantCopy>) return std::tie(v.term, v.wish);
   if constexpr (Is<Value, Copy>) return std::tie(v.term, v.part);
-  if constexpr (Is<Value, Voter>) return std::tie(v.name, v.address, v.run);
+  if constexpr (Is<Value, Voter>) return std::tie(v.name, v.address, v.run, v.is_counted);
   if constexpr (Is<Value, Commission>) return std::tie(v.run, v.first, v.voters, v.proven, v.awaited);
   if constexpr (Is<Value, Condition>) return std::tie(v.mode, v.disk_fails, v.weaknesses);
   if constexpr (Is<Value, Capacity>) return std::tie(v.pages);
@@ -48,6 +48,7 @@ auto fields(Value& v) {
   if constexpr (Is<Value, Verdicts>)
     return std::tie(v.route, v.sequence, v.packets, v.bytes_taken, v.has_ended, v.cause);
   if constexpr (Is<Value, Synced>) return std::tie(v.term, v.number, v.read_index);
+  if constexpr (Is<Value, Uncounted>) return std::tie(v.first, v.voters);
   if constexpr (Is<Value, WantPages>) return std::tie(v.pages);
   if constexpr (Is<Value, Refusal>) return std::tie(v.cause, v.has_parted);
 }

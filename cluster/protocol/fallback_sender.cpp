@@ -75,10 +75,14 @@ void FallbackSender::take(const Context& context, const Commission& commission) 
   stands_in_ = false;
   if (!is_new) return;
   Names voters;
-  for (const Voter& voter : commission.voters) voters.insert(voter.name);
+  Names uncounted;
+  for (const Voter& voter : commission.voters) {
+    voters.insert(voter.name);
+    if (!voter.is_counted) uncounted.insert(voter.name);
+  }
   leader_.reset();
   // An only voter needs no answer, so its fallback sender would go on confirming in a later term that has more.
-  if (voters.size() > 1) leader_.emplace(context, commission.first, voters);
+  if (voters.size() > 1) leader_.emplace(context, commission.first, voters, uncounted);
 }
 
 void FallbackSender::hang_up(const Name& peer) {

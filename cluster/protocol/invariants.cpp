@@ -21,6 +21,7 @@ void Node::check_invariants() const {
   if (!leader) return;
   require(!run_.follower && !run_.fallback_follower, "a primary follows nobody");
   require(run_.sure && leader->voters().contains(name_), "a primary is a sure voter");
+  require(!leader->uncounted().contains(name_), "a primary counts itself");
   require(leader->first().term == run_.promise && run_.spent_term == run_.promise,
           "a primary leads the epoch that it has promised, and only once");
 }
@@ -32,7 +33,7 @@ void Node::check_change(const Record& next) const {
     require(next.reports.empty() && next.primary.empty(), "an epoch begins with no report and no primary");
   if (next.term == now.term && next.primary != now.primary) {
     require(now.primary.empty(), "an epoch has one primary");
-    require(next.primary == name_ && now.winners().contains(name_), "only a winner names itself");
+    require(next.primary == name_ && winners().contains(name_), "only a winner names itself");
   }
   for (const auto& [name, report] : next.reports) {
     if (now.reports.contains(name) && now.reports.at(name) == report) continue;

@@ -15,7 +15,11 @@ struct Hints {
 struct Plan {
   Name primary;
   Names voters;
+  Names uncounted;  // as in the message of that name
 };
+
+// Those of the `absent` that a term with these voters leaves uncounted.
+Names to_leave_uncounted(const Record& record, const Names& voters, const Names& absent);
 
 // None if nothing is to change, or if that election might not succeed.
 std::optional<Plan> plan_election(const Context& context, const Record& record, const Leader& leader,

@@ -91,6 +91,7 @@ struct Voter {
   Name name;
   std::string address;
   uint64_t run = 0;  // the newest that the relay knows of
+  bool is_counted = true;
 
   bool operator==(const Voter&) const = default;
 };
@@ -170,8 +171,17 @@ struct Synced {
   bool operator==(const Synced&) const = default;
 };
 
+// From a primary, which never counts these voters in the term that began with `first`, though its quorum stays as large. Each commit
+// is then on more of the others, so fewer of those can elect the next primary. Whoever misses this only waits for more reports.
+struct Uncounted {
+  Point first;
+  std::vector<Name> voters;
+
+  bool operator==(const Uncounted&) const = default;
+};
+
 using Message = std::variant<Pulse, Append, Ack, WantCopy, Copy, Refusal, Commission, WantPages, Condition,
-                             Capacity, Ping, KeyProofs, Requests, Verdicts, Synced>;
+                             Capacity, Ping, KeyProofs, Requests, Verdicts, Synced, Uncounted>;
 
 // A fallback sender goes by its host's name and an ending that no member's can have.
 inline Name fallback_of(const Name& host) {

@@ -146,6 +146,8 @@ void Node::dispatch(const Context& context, const Name& peer, const Message& mes
     follow(context, peer, *append);
   } else if (const auto* synced = std::get_if<Synced>(&message)) {
     if (follower && follower->primary() == peer && synced->term == run_.promise) follower->receive(*synced);
+  } else if (const auto* uncounted = std::get_if<Uncounted>(&message)) {
+    uncounted_[uncounted->first.term] = *uncounted;
   } else if (const auto* copy = std::get_if<Copy>(&message)) {
     if (follower && copy->term == run_.promise) follower->receive(context, copy->part);
   } else if (const auto* ack = std::get_if<Ack>(&message)) {
@@ -187,7 +189,8 @@ void Node::commission_fallback(const Context& context, const Pulse& pulse) {
     if (links_.is_proven(beat_after_fallback_)) commission.proven = fallback_beat_;
     for (const Name& name : leader->voters()) {
       const uint64_t run = fallback_runs_[name] = links_.newest_run(name);
-      commission.voters.push_back({name, record().peers.at(name).address, run});
+      commission.voters.push_back(
+          {name, record().peers.at(name).address, run, !leader->uncounted().contains(name)});
     }
   }
   context.send(fallback_of(name_), std::move(commission));
@@ -246,6 +249,7 @@ void Node::learn(const Context& context, const StoredRecord& stored) {
   if (next.reports != record().reports || next.primary != record().primary) run_.calm_at = context.now;
   if (stored.revision != stored_.revision) complaint_.clear();
   stored_ = stored;
+  uncounted_.erase(uncounted_.begin(), uncounted_.lower_bound(next.opened.term));
   for (const auto& [name, peer] : next.peers) links_.learn_run(name, peer.run);
   if (run_.id == 0) return;
 
@@ -289,7 +293,8 @@ void Node::promise(const Context& context, uint64_t term) {
           .promise = term,
           .promise_beat = links_.mark(),
           .promised_at = context.now,
-          .calm_at = context.now};
+          .calm_at = context.now,
+          .planned_uncounted = run_.plan ? run_.plan->uncounted : Names()};
   if (term > record().term) etcd_poll_at_ = context.now;
 }
 
@@ -299,8 +304,11 @@ void Node::lead(const Context& context) {
   if (record().primary == name_ && record().term == term && run_.spent_term != term && is_whole()) {
     run_.spent_term = term;
     run_.sure = true;
-    leader.emplace(context, term, record().next_voters);
+    const Names uncounted = to_leave_uncounted(context.now);
+    leader.emplace(context, term, record().next_voters, uncounted);
+    uncounted_[term] = {leader->first(), {uncounted.begin(), uncounted.end()}};
     context.note("leading epoch " + std::to_string(term));
+    for (const Name& name : uncounted) context.note("'" + name + "' counts in no quorum until it is back");
   }
   if (!leader) return;
   leader->step(context, links_, record().opened == leader->first());
@@ -318,6 +326,20 @@ void Node::lead(const Context& context) {
   if (leader->voters().size() == 1 || (run_.plan && run_.plan->voters.size() == 1))
     return set_writes(Writes::held);
   set_writes(!since || context.now - *since > settings_.silence ? Writes::allowed : Writes::forbidden);
+}
+
+// A voter that answers again is counted, since this term may need it in another's place.
+Names Node::to_leave_uncounted(Time now) const {
+  Names absent = uncounted();
+  for (const Name& name : reached(now, settings_.silence)) absent.erase(name);
+  absent.insert(run_.planned_uncounted.begin(), run_.planned_uncounted.end());
+  return cluster::to_leave_uncounted(record(), record().next_voters, absent);
+}
+
+Names Node::uncounted() const {
+  const auto found = uncounted_.find(record().opened.term);
+  if (found == uncounted_.end() || found->second.first != record().opened) return {};
+  return {found->second.voters.begin(), found->second.voters.end()};
 }
 
 IncomingRoutes::Office Node::office() const {

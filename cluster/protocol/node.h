@@ -32,6 +32,7 @@ class Node final : public LinkedNode {
   Names peers_to_dial() const;
   // Whether it has a link on which that peer has shown its newest run.
   bool listens_to(const Name& peer) const { return links_.is_usable(peer); }
+  Names winners() const { return record().winners(uncounted()); }
   // The newest that etcd has given. It is empty at first.
   const Record& record() const { return stored_.record; }
 
@@ -54,6 +55,7 @@ class Node final : public LinkedNode {
         fallback_follower;              // of the primary's fallback sender, for as long as that link lasts
     std::optional<std::string> parted;  // what this term's primary said, if it refuses this history
     std::optional<Plan> plan;
+    Names planned_uncounted;  // if it led the term before
     std::optional<Time> handing_over_since;
     std::optional<Time> unlinked_since;
   };
@@ -77,6 +79,8 @@ class Node final : public LinkedNode {
   void end_run(const Context& context, const std::string& cause);
   void promise(const Context& context, uint64_t term);
   void lead(const Context& context);
+  Names to_leave_uncounted(Time now) const;
+  Names uncounted() const;  // in the last opened term, as far as this node knows
   IncomingRoutes::Office office() const;
   Name route_end() const;
   void step_routes(const Context& context);
@@ -115,8 +119,9 @@ class Node final : public LinkedNode {
   void check_change(const Record& next) const;
 
   Run run_;
-  std::optional<Lapse> lapsed_;  // its last run, if that may be resumed
-  std::set<uint64_t> resumed_;   // runs, of any member, that must end before this node reports
+  std::optional<Lapse> lapsed_;              // its last run, if that may be resumed
+  std::set<uint64_t> resumed_;               // runs, of any member, that must end before this node reports
+  std::map<uint64_t, Uncounted> uncounted_;  // by term, from the last opened one on
   OutgoingRoute route_;
   IncomingRoutes routes_;
   Hints hints_;

@@ -171,7 +171,7 @@ bool Node::has_forked() const {
 }
 
 bool Node::may_take_office(Time now) const {
-  const Names winners = record().winners();
+  const Names winners = this->winners();
   if (!winners.contains(name_) || run_.spent_term == record().term) return false;
   const Name& preferred = record().preferred;
   const bool preferred_may_win = record().voters.contains(preferred) &&
@@ -185,7 +185,7 @@ bool Node::may_take_office(Time now) const {
 bool Node::wants_new_term(Time now) const {
   if (record().primary == name_) return true;  // in an earlier run
   // An election that only lacks reports would gain nothing from starting again.
-  if (!is_restless(now) || (record().primary.empty() && record().winners().empty())) return false;
+  if (!is_restless(now) || (record().primary.empty() && winners().empty())) return false;
   Names restless = reached(now, settings_.link_timeout);
   std::erase_if(restless, [&](const Name& name) {
     return name != name_ &&

@@ -31,19 +31,18 @@ bool most_lack_logs(const Record& record) {
   });
 }
 
-// So many that the other voters are no quorum, and they share a host with every commit's. Four or six hosts can afford to share two, and so
-// outvote one that was restored with its memory. Five that are down to four voters cannot, since they must outlast a second loss.
-size_t sure_reports_needed(const Record& record) {
+// Whether the other voters are no quorum, so that these share a host with every commit's, or two hosts if that is asked for.
+bool meets_every_quorum(const Record& record, const Names& sure, const Names& uncounted) {
   const size_t voters = record.voters.size();
-  const auto may_vote = [](const auto& peer) { return peer.second.duty == Duty::vote; };
-  const bool shares_two = voters > 2 && std::ranges::count_if(record.peers, may_vote) % 2 == 0;
-  return shares_two ? majority_of(voters) : voters - majority_of(voters) + 1;
+  const auto is_other = [&](const Name& name) { return !sure.contains(name) && !uncounted.contains(name); };
+  const size_t others = std::ranges::count_if(record.voters, is_other);
+  return others + (record.asks_extra_report(voters) ? 1 : 0) < majority_of(voters);
 }
 
 // The reports of all the voters include a whole quorum, of which somebody has not forgotten. Failing that, the sure
 // ones count if there are enough.
 // The last primary is enough if it is sure, since it synced each commit before that was confirmed.
-Names counted_reports(const Record& record) {
+Names counted_reports(const Record& record, const Names& uncounted) {
   Names all;
   Names sure;
   size_t empty = 0;
@@ -54,7 +53,7 @@ Names counted_reports(const Record& record) {
   }
   const size_t majority = majority_of(record.voters.size());
   if (all == record.voters && empty < majority) return all;
-  if (sure.size() >= sure_reports_needed(record)) return sure;
+  if (meets_every_quorum(record, sure, uncounted)) return sure;
   if (const auto last = record.reports.find(record.opener); last != record.reports.end() && last->second.sure)
     return sure;
   return {};
@@ -81,8 +80,15 @@ void Record::raise_term() {
   next_voters = voters;
 }
 
-Names Record::winners() const {
-  Names names = counted_reports(*this);
+// Four or six hosts can afford that, and so outvote one that was restored with its memory. Five that are down to four voters cannot,
+// since they must outlast a second loss.
+bool Record::asks_extra_report(size_t voter_count) const {
+  const auto may_vote = [](const auto& peer) { return peer.second.duty == Duty::vote; };
+  return voter_count > 2 && voter_count % 2 == 0 && std::ranges::count_if(peers, may_vote) % 2 == 0;
+}
+
+Names Record::winners(const Names& uncounted) const {
+  Names names = counted_reports(*this, uncounted);
   auto best = opened.rank();  // a log that ends before this has certainly lost commits
   for (const Name& name : names) best = std::max(best, reports.at(name).last.rank());
   // The other logs then lack a quorum's word, and a witness stands in for the log that it has lost.
@@ -91,6 +97,28 @@ Names Record::winners() const {
   }
   std::erase_if(names, [&](const Name& name) { return reports.at(name).last.rank() < best; });
   return names;
+}
+
+// A relay's record has no voters until etcd has answered.
+std::vector<std::string> Record::election_problems() const {
+  if (voters.empty() || !primary.empty() || !winners().empty()) return {};
+  std::string missing;
+  std::string unsure;
+  std::string empty;
+  for (const Name& name : voters) {
+    const auto found = reports.find(name);
+    if (found != reports.end() && (found->second.sure || peers.at(name).vouched)) continue;
+    std::string& list = found == reports.end() ? missing : reports_empty_disk(name) ? empty : unsure;
+    list += (list.empty() ? "" : ", ") + name;
+  }
+  std::vector<std::string> problems;
+  if (!empty.empty()) problems.push_back("these have empty disks: " + empty);
+  problems.push_back(missing.empty()
+                         ? "too many voters have lost commits to elect one; see `wharf cluster promote`"
+                         : "the election waits for " + missing);
+  if (!missing.empty() && !unsure.empty())
+    problems.push_back("these have restarted, and count only if you vouch for their disks: " + unsure);
+  return problems;
 }
 
 bool Record::reports_empty_disk(const Name& name) const {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 #include <set>
+#include <vector>
 
 #include "protocol/point.h"
 
@@ -70,9 +71,13 @@ struct Record {
 
   void begin_run(const Name& name);
   void raise_term();
-  // Those who may name themselves. Empty until there are enough reports.
-  Names winners() const;
-  bool reports_empty_disk(const Name& name) const;  // of a voter that has reported
+  // Those who may name themselves. Empty until there are enough reports. Fewer are enough for one who knows of voters that the
+  // last opened term left `uncounted`.
+  Names winners(const Names& uncounted = {}) const;
+  // Whether an election among so many voters needs one more sure report than it takes to meet every commit's quorum.
+  bool asks_extra_report(size_t voter_count) const;
+  std::vector<std::string> election_problems() const;  // what it waits for, for the operator
+  bool reports_empty_disk(const Name& name) const;     // of a voter that has reported
   void name_primary(const Name& name);
   void open(const Point& first);
   bool may_write(const Name& name) const;

@@ -9,7 +9,7 @@ The commits are not overwritten: `a` is refused as `parted`, and keeps its files
 **A machine that is restored while one of its links lives.** `b` is imaged, acknowledges `a`'s commit, and is restored. `a` dies. If `c` sent nothing meanwhile, and all that took under `link_timeout`,
 then `b` and `c` are byte for byte as in a run in which the commit never reached `b`. There they must elect. A link that carried anything in between is dead, since TCP and TLS have moved on, and heartbeats come every 50 ms.
 The model loses the commit so (`standbys/restored-voter-with-a-live-link-loses-a-commit`). That bound holds only for what is sent today: `b` could make a round trip to `c` between each sync and its acknowledgement, or else wait until that link has timed out.
-Every commit would then wait for the slowest voter, and for a second whenever one is paused, which is what a quorum is there to avoid. That was weighed by reading, and not built.
+Every commit would then wait for the slowest voter, and for a second whenever one is paused, which is what a quorum is there to avoid. That was later [built as a trial, and its price measured](../restored-voter.md).
 
 **A ticket from a machine that was rolled back.** [The earlier bound](../losses-that-stay.md#a-machine-that-is-rolled-back) stands: only a random number for each commit tells the two branches apart.
 A new epoch after a jump of the clock was not built. A restored guest's clocks go on from the image, and are stepped only later, when the tickets are already out.

@@ -29,6 +29,7 @@ class Side {
     engine_->start_ringing([] {}, [this](const std::string& line) { log = line; });
   }
   void stop() { engine_.reset(); }
+  void remove_landmarks() const { fs::remove(state_dir_.file("landmarks")); }
   void copy_files_to(const fs::path& other) const {
     for (const char* name : {"db", "db-commits"}) fs::copy_file(folder_.file(name), other / name);
   }
@@ -110,6 +111,21 @@ TEST_F(Copies, MissNoPageIfBothRelaysRestartInTurn) {
   copy_parts(1);
   EXPECT_THAT(primary_.log, HasSubstr("the rest of"));
   standby_.start();  // which goes back to the first part, unless a second has passed
+  copy_the_rest();
+  expect_same_rows();
+}
+
+// A quorum's relay saves none.
+TEST_F(Copies, GoOnByTheKeptLogIfThePrimarysRelayRestartsWithNoLandmark) {
+  const Database program = primary_.open();
+  fill("rows", "second");
+  copy_parts(4);
+  fill("rows", "third", 5);
+  primary_.stop();
+  primary_.remove_landmarks();
+  primary_.start();
+  copy_parts(1);
+  EXPECT_THAT(primary_.log, HasSubstr("the rest of"));
   copy_the_rest();
   expect_same_rows();
 }

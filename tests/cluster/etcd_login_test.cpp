@@ -77,6 +77,33 @@ TEST_F(EtcdLogin, AMemberThatIsSlowToCheckAPasswordIsNotAskedAgain) {
   EXPECT_LE(logins, 1);
 }
 
+TEST_F(EtcdLogin, AMemberThatRefusedALoginIsAskedAgainWhileAnotherIsFrozen) {
+  Etcd(options_, "yard").create(Record::found("a", "127.0.0.1:1", {}));
+  administer({"auth", "enable"});
+  const Port port;
+  std::optional<Descriptor> frozen;
+  options_.endpoints.insert(options_.endpoints.begin(), "http://" + port.address());
+  options_.timeout = std::chrono::hours(1);
+  Etcd etcd(options_, "yard");
+  std::optional<EtcdAnswer> answer;
+  const auto await_answer = [&] {
+    await("an answer", [&] { return (answer = etcd.take_answer()).has_value(); });
+    return answer.value().stored.has_value();
+  };
+  etcd.start({});
+  ASSERT_TRUE(await_answer());
+  server_.kill();
+  etcd.start({});
+  ASSERT_FALSE(await_answer());  // which drops the token, and passes on to the first member
+
+  frozen = listen_on(port.address());
+  etcd.start({});
+  for (int tenths = 0; tenths < 10; ++tenths, std::this_thread::sleep_for(std::chrono::milliseconds(100)))
+    ASSERT_FALSE(etcd.take_answer());
+  server_.start();
+  EXPECT_TRUE(await_answer());
+}
+
 TEST_F(EtcdLogin, AQuorumFailsOverAndItsCommandsRememberTheLogin) {
   administer({"auth", "enable"});
   const std::string key = directory_.file("key");

@@ -26,7 +26,8 @@ std::vector<Message> every_message() {
           KeyProofs{{"one", "two"}},
           Requests{1, 2, 3, {"a\0b"s, ""}},
           Verdicts{1, 2, {"a", ""}, 3, true, "why"},
-          Synced{1, 2, 3}};
+          Synced{1, 2, 3},
+          Uncounted{{1, 2, 3}, {"d"}}};
 }
 
 Record full_record() {
@@ -79,8 +80,9 @@ TEST(Frames, TheBytesChangeOnlyWithTheVersion) {
     for (const unsigned char byte : stream) hash = hash * 257 + byte;
   }
   EXPECT_EQ(protocol_version, 3U);
-  EXPECT_EQ(hashes.at(Message(Ping()).index()), 4386729368524777501U);  // all that 0.8 knows
-  EXPECT_EQ(hashes.back(), 3618207847109475855U);
+  EXPECT_EQ(hashes.at(Message(Ping()).index()), 4386729368524777501U);    // all that 0.8 knows
+  EXPECT_EQ(hashes.at(Message(Synced()).index()), 3618207847109475855U);  // and 0.9.0
+  EXPECT_EQ(hashes.back(), 4524357186745425324U);
 }
 
 TEST(Frames, DamageIsRefusedWithItsCause) {

@@ -1,4 +1,6 @@
 // Chosen faults in the simulator's world. All times here are simulated, so load cannot change them.
+#include <ranges>
+
 #include "refusals.h"
 #include "sim/run.h"
 #include "sim/world.h"
@@ -180,6 +182,25 @@ TEST(Leader, CallsNoStandbyReadyThatStaysFarBehindThoughItKeepsSyncing) {
   for (size_t index = 2; index < 10; ++index) is_ready_with(commits.at(index).point);
   EXPECT_FALSE(is_ready_with(commits.at(10).point));
   EXPECT_TRUE(is_ready_with(commits.back().point));
+}
+
+TEST(Leader, PlansNoVoteForAHostThatIsSureButFarBehind) {
+  Backlog backlog({});
+  backlog.engine.sync_to(backlog.engine.last().number);
+  backlog.step();
+  Record record = Record::found("a", "here", {});
+  record.add("b", "there");
+  const std::vector<Commit> commits = backlog.engine.read_commits(0, SIZE_MAX);
+  const auto plans_vote_with = [&](const Point& point) {
+    backlog.context.now += 1s;
+    backlog.leader.receive(backlog.context, "b",
+                           {.term = 1, .matched = point, .synced = point.number, .sure = true},
+                           backlog.links);
+    return plan_election(backlog.context, record, backlog.leader, {}).has_value();
+  };
+  for (size_t index = 1; index < 10; ++index) plans_vote_with(commits.at(index).point);
+  EXPECT_FALSE(plans_vote_with(commits.at(10).point));
+  EXPECT_TRUE(plans_vote_with(commits.back().point));
 }
 
 class Paced : public Protocol {
@@ -693,6 +714,121 @@ TEST_F(Protocol, ImpossibleMessagesCloseTheLinkAndChangeNothing) {
   expect_all_level();
 }
 
+TEST_F(Protocol, AVoterWhoseDiskTakesNothingIsDroppedThoughItKeepsMakingNewLinks) {
+  c.disk_is_stalled = true;
+  for (int second = 0; second < 8; ++second) {
+    if (world.primary() != nullptr) world.write(*world.primary());
+    world.reset_link(c, "a");
+    world.run_for(1s);
+  }
+  EXPECT_EQ(world.record().voters, (Names{"a", "b"}));
+  world.kill(a);
+  world.start(a);
+  ASSERT_TRUE(elects(2s));
+  EXPECT_TRUE(commits(*world.primary()));
+}
+
+// The last hosts are dead, and have been for longer than a voter may be away.
+class BareMajority : public Protocol {
+ protected:
+  explicit BareMajority(size_t hosts = 4) : Protocol(hosts) {}
+
+  void SetUp() override {
+    Protocol::SetUp();
+    for (auto& [name, host] : world.hosts | std::views::drop(majority_of(world.hosts.size())))
+      world.cut_power(host);
+    world.run_for(8s);
+    ASSERT_TRUE(commits(a));
+  }
+
+  void expect_to_outlast_restarts_of_each_primary() {
+    for (int round = 0; round < 3; ++round) {
+      Host& primary = *world.primary();
+      world.kill(primary);
+      world.start(primary);
+      ASSERT_TRUE(elects(2s));
+      ASSERT_TRUE(commits(*world.primary()));
+      world.run_for(1s);
+    }
+  }
+
+  // d is back and has caught up, but etcd cannot be told.
+  void bring_back_d_uncounted() {
+    a.reaches_etcd = false;
+    world.start(d);
+    world.run_for(2s);
+    ASSERT_TRUE(d.node->status().sure);
+    ASSERT_TRUE(commits(a));
+  }
+
+  Host& d = world.hosts.at("d");
+};
+
+using ThreeOfFour = BareMajority;
+
+class FourOfSix : public BareMajority {
+ protected:
+  FourOfSix() : BareMajority(6) {}
+};
+
+TEST_F(ThreeOfFour, OutlastRestartsOfEachPrimary) {
+  expect_to_outlast_restarts_of_each_primary();
+}
+
+TEST_F(FourOfSix, OutlastRestartsOfEachPrimary) {
+  expect_to_outlast_restarts_of_each_primary();
+}
+
+TEST_F(ThreeOfFour, ReplaceAPausedPrimaryOnceItWakes) {
+  a.is_paused = true;
+  world.run_for(3s);
+  world.resume(a);
+  world.run_for(3s);
+  ASSERT_NE(world.primary(), nullptr);
+  EXPECT_TRUE(commits(*world.primary()));
+}
+
+TEST_F(ThreeOfFour, AreStillAllNeededForACommit) {
+  c.disk_is_stalled = true;
+  EXPECT_FALSE(commits(a));
+}
+
+TEST_F(ThreeOfFour, ConfirmNothingByTheFourthUntilANewTerm) {
+  bring_back_d_uncounted();
+  c.disk_is_stalled = true;
+  EXPECT_FALSE(commits(a));
+}
+
+TEST_F(ThreeOfFour, NorDoesTheirFallbackSender) {
+  bring_back_d_uncounted();
+  a.paused_alone = {"a"};
+  ASSERT_TRUE(commits(a));
+  c.disk_is_stalled = true;
+  EXPECT_FALSE(commits(a));
+}
+
+TEST_F(ThreeOfFour, CountTheFourthOnceItIsBack) {
+  world.start(d);
+  world.run_for(2s);
+  world.cut_power(c);
+  EXPECT_TRUE(commits(a));
+}
+
+TEST_F(ThreeOfFour, GoOnIfTheFourthComesBackAfterAnotherHasDied) {
+  world.cut_power(c);
+  world.run_for(10s);
+  world.start(d);
+  ASSERT_TRUE(elects(5s));
+  EXPECT_TRUE(commits(*world.primary()));
+}
+
+TEST_F(ThreeOfFour, GoOnIfTheFourthComesBackJustAsAnotherDies) {
+  world.cut_power(c);
+  world.start(d);
+  ASSERT_TRUE(elects(3s));
+  EXPECT_TRUE(commits(*world.primary()));
+}
+
 class FiveVoters : public Protocol {
  protected:
   FiveVoters() : Protocol(5) {}
@@ -866,6 +1002,25 @@ TEST(Record, OfFourVotersAnElectionNeedsThreeSureReports) {
   EXPECT_EQ(record.winners(), Names{"c"});
   record.reports["c"].sure = false;
   EXPECT_EQ(record.winners(), Names());
+}
+
+TEST(Record, TwoSureReportsElectIfTheyAreOfTheThreeVotersThatCounted) {
+  Record record = Record::found("a", "here", {2, 10, 7});
+  for (const char* name : {"b", "c", "d"}) record.add(name, name);
+  record.voters = {"a", "b", "c", "d"};
+  record.reports["b"] = record.reports["d"] = {.last = {2, 10, 7}, .sure = true};
+  EXPECT_EQ(record.winners({"d"}), Names());
+  record.reports.erase("d");
+  record.reports["c"] = {.last = {2, 11, 8}, .sure = true};
+  EXPECT_EQ(record.winners({"d"}), Names{"c"});
+  record.reports["c"].sure = false;
+  EXPECT_EQ(record.winners({"d"}), Names());
+}
+
+TEST(Record, OneThatHasYetToBeReadAdvisesNoPromotion) {
+  EXPECT_THAT(Record().election_problems(), testing::IsEmpty());
+  EXPECT_THAT(Record::found("a", "here", {}).election_problems(),
+              testing::ElementsAre("the election waits for a"));
 }
 
 TEST(Record, ALogThatEndsBeforeTheLastOpeningNeverWins) {

@@ -91,6 +91,7 @@ class Run {
       counts_["fresh reads"] += host.reads_answered;
       counts_["rewinds"] += occurrences(host.notes, "rewinding");
       counts_["sessions resumed"] += occurrences(host.notes, "without etcd");
+      counts_["uncounted voters"] += occurrences(host.notes, "counts in no quorum");
       counts_["copies"] += occurrences(host.notes, "copied");
     }
     return counts_;
