@@ -4,6 +4,8 @@
 #include <map>
 #include <random>
 
+#include "api/state.h"
+#include "commit/rollback_watch.h"
 #include "platform/instrumented/hooks.h"
 #include "read/page_cache.h"
 #include "support/temp_dir.h"
@@ -96,6 +98,13 @@ TEST_F(HungryLane, NeverServesAKeptPageOfAnOldValue) {
     if (letter % 2 == 0) writer_.checkpoint();
   }
   EXPECT_GT(mapped_kib(dir_.file()), 0);
+}
+
+// Any device that is added can bring such a sign. The commit must lie just where it was built, so a new generation sends it back.
+TEST_F(HungryLane, CommitsAfterASignOfARollback) {
+  renew_epoch(Database::State::engine_behind(writer_).handle().log().region());
+  put("later");
+  EXPECT_EQ(writer_.snapshot().get(table_, "key"), "later");
 }
 
 TEST_F(HungryLane, ReportsDamageToAValueThatItHasReadOnce) {
