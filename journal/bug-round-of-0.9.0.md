@@ -38,14 +38,14 @@ Six of the finds in the last four rows were regressions, and one of those lost u
 | `DeltaBuffersInUse.Scattered…` | It passed its bound by 0.5% once, by about one segment of zeros. By inference the filler was late, so the checkpointing thread wrote them | Those are no longer counted |
 | Two of `Unstored`, and `FailingDisk.AReaderThatCannotWrite…` | A page was written back before its disk failed. **The cause is not proved.** Programs under memory limits ran beside them, and their reclaim wakes the kernel's flushers for every disk | `Unstored` now dirties the page while the disk fails. Since 0.9.1 that test of `FailingDisk` does too. It had searched 40 MB of log between the write and the failure |
 | Those of `confined` | Their set-up searched the build's folder for the library, and failed when another test's folder vanished there | It copies from `lib` |
-| `HungryLane.NeverServesAKeptPage…` | A commit timed out waiting for its turn, once, with the shaker's sleeps and every unusual path on. **The cause is not known,** and 1,500 more shaken runs passed | It is a known issue, and the test is unchanged |
+| `HungryLane.NeverServesAKeptPage…` | A commit timed out waiting for its turn, once, with the shaker's sleeps and every unusual path on. It was [traced later](bugs/unusual-path-starves-a-new-epoch.md), to one of those paths | That path was mended in 0.9.1, and the test is unchanged |
 | `Mixtures`, `AgainstAMap`, `LogBytes` and two of `SmallDisk` | They ran out of time under TSan, on crowded cores of a machine with three times as much work as cores | Nothing |
 
 ## The last checks
 
 The shaker ran the whole plain suite four times, and the whole suite twice under TSan. Under ASan it ran only the new tests, six times. The table above has what failed. The tests of the cluster and the archive are crowded by it, but their engine does not sleep.
 
-About 45,000 fresh seeds of the simulator gave one violation. With `--onlookers --seeds 53000002118`, a ticket gets `outcome_unknown` after the history has forgotten it on a full and failing disk. That is not traced further, and is a known issue. All three demos gave every answer right.
+About 45,000 fresh seeds of the simulator gave one violation. With `--onlookers --seeds 53000002118`, a ticket gets `outcome_unknown` after the history has forgotten it on a full and failing disk. That was [traced later](bugs/full-disk-forgets-a-fresh-tickets-epoch.md). All three demos gave every answer right.
 
 The fixes have no visible cost on the gateway. These are three runs of each commit, made alternately on a quiet machine with 2 GB of data. Only each run's fifth second was recorded, and a star marks a run that the host disturbed.
 

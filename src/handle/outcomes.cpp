@@ -119,7 +119,12 @@ Finding Outcomes::find(const History& history, Ticket ticket) {
   // Both are read before the history. A copy may have taken this host back for a moment.
   const uint64_t drained = region_->node.drained_read_index.load();
   const bool has_all_it_had = confirmed(region_).commit >= region_->node.shown_before_copy.load();
-  Finding commit = history.find_token(name, !is_of_cluster(region_) && name == last_ticket().token);
+  const Ticket last = last_ticket();
+  const bool is_own = !is_of_cluster(region_) && name == last.token;
+  Finding commit = history.find_token(name, is_own);
+  // A full disk may have left no room to list its epoch. But it was made in this session, so its position tells.
+  if (const LogPosition end{last.position}; commit.fate == Fate::unknown && is_own)
+    commit = {end > confirmed(region_).position ? Fate::pending : Fate::confirmed, end, end};
   if (commit.is_of_unknown_epoch && is_in_quorum(region_) && !log_.is_followed() &&
       !is_token_in_doubt(name) && round_asked_for(name) <= drained && has_all_it_had)
     commit = {history.has_forgotten_any() ? Fate::unknown : Fate::absent};

@@ -2,6 +2,7 @@
 #include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 
 #include <atomic>
@@ -9,7 +10,9 @@
 #include <thread>
 
 #include "api/fixture.h"
+#include "api/state.h"
 #include "base/fail.h"
+#include "commit/rollback_watch.h"
 #include "platform/call_filter.h"
 #include "shared/generation.h"
 #include "support/failing_writes.h"
@@ -407,6 +410,38 @@ TEST_F(Outcome, ATicketIsLookedUpAgainIfTheSnapshotExpires) {
     EXPECT_NO_THROW(EXPECT_TRUE(waits ? database.wait(ticket) == ticket.position : database.poll(ticket)));
     EXPECT_FALSE(std::exchange(next_read_expires, false));
   }
+}
+
+// Each sign of a rollback ends an epoch, and a file that cannot grow lists only the latest.
+TEST_F(Outcome, AHandlesLastTicketIsConfirmedThoughAFullDiskHasForgottenItsEpoch) {
+  Child child([&] {
+    Options options = tiny_options();
+    options.log_bytes_max = 1 << 20;  // so that only the main file meets the limit
+    Database database = Database::open(dir_.file("small"), options);
+    const Table table = database.table("rows");
+    const auto put = [&](uint64_t number) {
+      database.update([&](Transaction& txn) { txn.put(table, key_of(number), patterned(100, number)); });
+    };
+    uint64_t rows = 40'000;
+    database.update([&](Transaction& txn) { put_all(txn, table, numbered_rows(rows, 100)); });
+    database.checkpoint();
+    signal(SIGXFSZ, SIG_IGN);
+    const rlimit limit{std::filesystem::file_size(dir_.file("small")), RLIM_INFINITY};
+    ASSERT_EQ(setrlimit(RLIMIT_FSIZE, &limit), 0);
+    while (!caught([&] { put(rows++); }, Errc::no_space)) ASSERT_LT(rows, 100'000);
+
+    const auto overwrite = [&](Transaction& txn) { txn.put(table, key_of(0), patterned(100, ++rows)); };
+    const Ticket earlier = database.update_deferred(overwrite), last = database.update_deferred(overwrite);
+    while (!caught([&] { database.wait(earlier); }, Errc::outcome_unknown)) {
+      ASSERT_LT(rows, 100'000);
+      renew_epoch(Database::State::engine_behind(database).handle().log().region());
+      database.update(overwrite);
+    }
+    EXPECT_NO_THROW(database.wait(last));
+    EXPECT_NO_THROW(EXPECT_TRUE(database.poll(Ticket{last.token})));
+    EXPECT_THAT([&] { database.point_of(last); }, FailsWith(Errc::outcome_unknown, "no longer known"));
+  });
+  EXPECT_TRUE(child.succeeds());
 }
 
 }  // namespace

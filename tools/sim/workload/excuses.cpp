@@ -82,8 +82,10 @@ bool excused(World& world, const Error& error, const Attempt& attempt) {
              (attempt.may_wait_for_exclusive && injector.exclusive_paused_since(attempt.start)) ||
              held_up_by_truncate(world, attempt) || onlooker_met_one_copy(world, error, attempt);
     case Errc::outcome_unknown:  // not for a full disk: a commit makes sure of its space first
-      // It may have seen only an earlier epoch.
-      if (says_forgotten(error)) return attempt.asks_about_what_was_seen && has_forgotten_epochs(world);
+      // It may have seen only an earlier epoch, or a sign of a rollback may have ended its own.
+      if (says_forgotten(error))
+        return (attempt.asks_about_what_was_seen || injector.has_reached("history.renews_epoch")) &&
+               has_forgotten_epochs(world);
       return may_time_out(world, attempt) || interrupted ||
              full_disk_keeps_log_in_doubt(world, error, attempt);
     case Errc::interrupted:
