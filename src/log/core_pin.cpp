@@ -56,6 +56,12 @@ void CorePin::keep() {
   take();
 }
 
+void CorePin::follow() {
+  platform::drop_precedence();
+  find_core();
+  is_free_.load() != 0 && is_worth_trying() ? take() : unpin();
+}
+
 void CorePin::hold() {
   platform::take_precedence();  // first, or the move would wait out a rival's time slice
   find_core();
@@ -88,22 +94,36 @@ void CorePin::unpin() noexcept {
   if (std::exchange(is_taken_, false)) platform::unbind();
 }
 
-// It does nothing but yield, so the flush thread has the core back as soon as it wakes.
-std::optional<Nanos> CorePin::keep_awake() {
-  if (in_use_.compare_exchange(1, 0) && is_worth_trying()) {
-    if (platform::bind_to_core(core_.load())) {
-      platform::lower_priority();
-      const bool is_shared = spin_and_time_others(Spinner(spin_)) > others_max && is_free_.load() == 0;
-      if (is_shared) try_at_.store(platform::now() + trying_interval);
-      is_free_.store(is_worth_trying() ? 1 : 0);
-      return 0;
-    }
+bool CorePin::visit() {
+  if (is_worth_trying()) {
+    if (platform::bind_to_core(core_.load())) return platform::lower_priority(), true;
     core_.store(platform::no_core);
   }
-  // Were the process killed, a thread that is still bound might free all its memory on that core.
+  end_visit();
+  return false;
+}
+
+// Were the process killed, a thread that is still bound might free all its memory on that core.
+void CorePin::end_visit() noexcept {
   is_free_.store(0);
   platform::unbind();
-  return std::nullopt;
+}
+
+// These two do nothing but yield, so the flush thread has the core back as soon as it wakes.
+void CorePin::keep_awake_until(const std::function<bool()>& is_done) {
+  const Spinner spinner(spin_);
+  const Nanos began = platform::now();
+  spinner.until(is_done, awake_after_use / 2);
+  is_free_.store(platform::now() - began < awake_after_use && is_worth_trying() ? 1 : 0);
+}
+
+std::optional<Nanos> CorePin::keep_awake() {
+  if (!in_use_.compare_exchange(1, 0)) return end_visit(), std::nullopt;
+  if (!visit()) return std::nullopt;
+  const bool is_shared = spin_and_time_others(Spinner(spin_)) > others_max && is_free_.load() == 0;
+  if (is_shared) try_at_.store(platform::now() + trying_interval);
+  is_free_.store(is_worth_trying() ? 1 : 0);
+  return 0;
 }
 
 }  // namespace wharf

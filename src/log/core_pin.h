@@ -18,14 +18,20 @@
 
 namespace wharf {
 
-// For one thread at a time.
+// For one flush thread at a time.
 class CorePin {
  public:
   explicit CorePin(const platform::File& log) : log_(log) {}
 
-  void keep();  // before each quick flush
-  void hold();  // before each flush while the cores stay taken
+  void keep();    // before each quick flush
+  void follow();  // before each slow flush, whose second thread is log/sync_companion.h's
+  void hold();    // before each flush while the cores stay taken
   void leave() noexcept;
+
+  // For a second thread. `visit` moves it to the pinned core, unless there is none worth trying.
+  bool visit();
+  void keep_awake_until(const std::function<bool()>& is_done);
+  void end_visit() noexcept;
 
  private:
   void find_core();

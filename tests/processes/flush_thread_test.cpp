@@ -2,6 +2,7 @@
 #include <sys/resource.h>
 
 #include "handle/handle.h"
+#include "log/appender.h"
 #include "platform/instrumented/hooks.h"
 #include "processes/bank.h"
 
@@ -68,6 +69,7 @@ TEST_F(FlushThread, ComesBackIfItWasDisplacedAndHasNoSuccessor) {
   const OwnSlot slot(handle.log().region()), rivals_slot(handle.log().region());
   Flusher own(handle.log(), slot), rival(handle.log(), rivals_slot);
   CorePin core_pin(handle.log().file());
+  SyncCompanion companion(handle.log(), core_pin);
   const auto displace = [&] {
     flush.traffic.heavy.set(1);
     Spinner(flush.spin).note_cores_stay_taken(platform::now());
@@ -78,14 +80,82 @@ TEST_F(FlushThread, ComesBackIfItWasDisplacedAndHasNoSuccessor) {
   ASSERT_TRUE(own.move_in());
   instrumented::on_step([&](std::string_view step) { moves += step == "flush.flush_thread" ? 1 : 0; });
   displace();
-  EXPECT_FALSE(own.reside(core_pin));
+  EXPECT_FALSE(own.reside(core_pin, companion));
   EXPECT_EQ(moves, 1);
   rival.move_out();
-  own.reside(core_pin);
+  own.reside(core_pin, companion);
   EXPECT_EQ(moves, 2);
   instrumented::on_step({});
   own.move_out();
   core_pin.leave();
+}
+
+// A flush of one record, whose sync is held up at will, and a count of the companion's looks.
+class SlowSync : public Bank {
+ protected:
+  SlowSync() {
+    database_.update([](Transaction& transaction) { transfer(transaction, 0, uint64_t{1} << 16); });
+  }
+  ~SlowSync() override {
+    companion_.stop();
+    instrumented::on_step({});
+  }
+
+  void flush(const std::function<void()>& in_sync) {
+    instrumented::on_step([&](std::string_view step) {
+      if (step == "flush.companion_looked") ++looks_;
+      if (step == "flush.synced") in_sync();
+    });
+    Appender appender(log_, slot_);
+    appender.append(
+        RecordKind::commit, [](auto&&...) {}, Deadline(Deadline::forever));
+    LogWriter writer(log_, *slot_);
+    ASSERT_TRUE(writer.write(writer.padded_head()));
+    writer.begin_sync(LogWriter::Wait::asleep);
+    writer.end_sync(LogWriter::Wait::asleep, &companion_);
+  }
+  void expect_sync_to_take(platform::Nanos time) { log_.region()->flush.traffic.typical_ns.set(time); }
+  void await_look() {
+    ASSERT_TRUE(eventually([&] { return looks_ != 0; }));
+  }
+  void cut_log() { log_.file().truncate(0); }
+
+  Database database_ = open();
+  const Handle handle_{path_, options_};
+  const Log& log_ = handle_.log();
+  const OwnSlot slot_{log_.region()};
+  CorePin core_pin_{log_.file()};
+  SyncCompanion companion_{log_, core_pin_};
+  std::atomic<int> looks_ = 0;
+};
+
+TEST_F(SlowSync, TheCompanionNoticesALogThatWasCutInIt) {
+  expect_sync_to_take(0);
+  cut_log();
+  instrumented::on_step([&](std::string_view step) { looks_ += step == "flush.companion_looked" ? 1 : 0; });
+  companion_.begin(log_.region()->flush.durable.load());
+  await_look();
+  EXPECT_TRUE(companion_.end());
+  EXPECT_TRUE(log_.reset().has_damage());
+}
+
+TEST_F(SlowSync, TheFlusherLooksAgainIfTheSyncOutlastsTheCompanionsLook) {
+  expect_sync_to_take(0);
+  flush([&] {
+    await_look();
+    EXPECT_FALSE(log_.reset().has_damage());
+    cut_log();
+    platform::sleep_for(platform::millisecond);
+  });
+  EXPECT_TRUE(log_.reset().has_damage());
+}
+
+TEST_F(SlowSync, ALookForAnEarlierFlushDoesNotCount) {
+  expect_sync_to_take(0);
+  flush([&] { await_look(); });
+  expect_sync_to_take(1000 * platform::second);
+  companion_.begin(log_.region()->flush.durable.load());
+  EXPECT_FALSE(companion_.end());
 }
 
 INSTANTIATE_TEST_SUITE_P(Signals, FlushThread, testing::Values(SIGSTOP, SIGKILL));

@@ -81,7 +81,8 @@ void reader_across_reset(Plan& plan) {
 void troubled_flush_threads(Plan& plan) {
   cast(plan, {4, 1, 150}, {{update, 6}, {update_deferred, 1}, {reopen, 1}}, Ending::cut_power);
   plan.unusual_one_in = 2;
-  plan.choices = {"flush.heavy_load", "flush.crowd", "flush.rehearses", "flush.scarce_cores"};
+  plan.choices = {"flush.heavy_load", "flush.crowd", "flush.rehearses", "flush.scarce_cores",
+                  "flush.slow_sync"};
   plan.script = {{.step = "flush.by_flush_thread", .fault = Fault::pause, .one_in = 3, .delay_max = 40},
                  {.step = "flush.by_flush_thread", .fault = Fault::fail_sync, .one_in = 3},
                  {.step = "flush.waking", .fault = Fault::pause},
