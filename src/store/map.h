@@ -86,6 +86,7 @@ class MapReader {
 
   LinePlace locate(const TreeTop& map, uint32_t group);
   [[nodiscard]] bool read(const LinePlace& place, Line& line) const;  // false if neither copy has it
+  void set_frugal(bool is_frugal) { leaves_.set_frugal(is_frugal); }
 
  private:
   const platform::File& file_;

@@ -27,13 +27,13 @@ SoundCopy read_index_block(const platform::File& file, const Grid& grid, const M
 
 MetadataRef LeafFinder::find(const TreeTop& top, uint64_t leaf) {
   // For each level. With pages of 4 KiB, that is 1 MiB for each reader, and covers 180 GB of the map.
-  constexpr size_t remembered_indexes_max = 256;
+  constexpr size_t remembered_indexes_max = 256, remembered_if_frugal = 2;
   const uint32_t bits = index_bits(grid_);
   MetadataRef ref = leaf >> bits * top.height == 0 ? top.metadata_block : MetadataRef{};
   if (levels_.size() < top.height) levels_.resize(top.height);
   for (uint64_t level = top.height; level > 0 && ref.is_stored(); --level) {
     std::vector<Index>& remembered = levels_[level - 1];
-    const size_t slot = (leaf >> bits * level) % remembered_indexes_max;
+    const size_t slot = (leaf >> bits * level) % (is_frugal_ ? remembered_if_frugal : remembered_indexes_max);
     if (remembered.size() <= slot) remembered.resize(slot + 1);
     Index& index = remembered[slot];
     if (index.digest != ref.digest || index.digest == 0) {

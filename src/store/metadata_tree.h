@@ -6,6 +6,7 @@
 #pragma once
 
 #include <map>
+#include <utility>
 #include <vector>
 
 #include "store/metadata_block.h"
@@ -38,6 +39,9 @@ class LeafFinder {
   LeafFinder(const platform::File& file, const Grid& grid) : file_(file), grid_(grid) {}
 
   MetadataRef find(const TreeTop& top, uint64_t leaf);
+  void set_frugal(bool is_frugal) {  // then it remembers only a few
+    if (std::exchange(is_frugal_, is_frugal) != is_frugal) levels_.clear();
+  }
 
  private:
   struct Index {
@@ -47,6 +51,7 @@ class LeafFinder {
 
   const platform::File& file_;
   Grid grid_;
+  bool is_frugal_ = false;
   std::vector<std::vector<Index>> levels_;
 };
 
