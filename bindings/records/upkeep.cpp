@@ -1,7 +1,9 @@
 // Work on a whole table of records: defining it, building its indexes, sweeping and dropping it.
 //
 // Long work is a series of small transactions, so it holds up no writer for long and may be killed anywhere.
+#include <random>
 #include <set>
+#include <utility>
 
 #include "api/for_bindings.h"
 #include "records/encoding.h"
@@ -30,23 +32,89 @@ bool try_finish_weeding(Transaction& transaction, const Layout& layout, size_t i
   return true;
 }
 
-// The records that a build has yet to enter. Its progress is the key of the last that it has entered, followed by that of the last that it
-// must. Later ones have been entered by their writers. Earlier releases keep only the next key, and take the whole for that.
-Range left_to_enter(const Layout& layout, Bytes progress) {
-  Bytes last = progress;
-  for (size_t columns = progress.empty() ? 0 : layout.key.size(); columns > 0; --columns) take_value(last);
-  if (last.empty()) return {std::string(progress)};
-  return {std::string(progress.substr(0, progress.size() - last.size())) + '\0', std::string(last) + '\0'};
+// How far a build has come. It is stored as the key of the last record that it has entered, followed by its end. That is the key of the last
+// that it must enter, followed by random bytes, which tell it from any other build of that index. Later records have been entered by their
+// writers. Keys delimit themselves, so the end bounds the same records with those bytes as without.
+//
+// Earlier releases leave out the random bytes. Still earlier ones keep only the next key, and take the whole for that.
+struct Progress {
+  Progress(const Layout& layout, Bytes stored) {
+    const auto after_key = [&](Bytes bytes) {
+      for (size_t columns = bytes.empty() ? 0 : layout.key.size(); columns > 0; --columns) take_value(bytes);
+      return bytes;
+    };
+    end = after_key(stored);
+    is_named = !after_key(end).empty();
+    left.begin = stored.substr(0, stored.size() - end.size());
+    if (!end.empty()) left = {left.begin + '\0', end + '\0'};
+  }
+
+  Range left;
+  std::string end;
+  bool is_named;
+};
+
+std::string named_end(Transaction& transaction, const Layout& layout, const Progress& progress) {
+  if (progress.is_named) return progress.end;
+  std::string end = progress.end;
+  if (end.empty()) {
+    if (Cursor cursor = transaction.scan(layout.rows, progress.left); cursor.last()) end = cursor.key();
+  }
+  append_to_row(end, std::uniform_int_distribution<int64_t>()(*std::make_unique<std::random_device>()));
+  return end;
 }
 
-std::string last_to_enter(Transaction& transaction, const Layout& layout, const Range& left) {
-  if (left.end) return left.end->substr(0, left.end->size() - 1);
-  Cursor cursor = transaction.scan(layout.rows, left);
-  return cursor.last() ? std::string(cursor.key()) : std::string();
+// One more than a batch, unless that is all.
+std::vector<std::string> first_keys(Snapshot& snapshot, const Layout& layout, const Range& range) {
+  std::vector<std::string> keys;
+  for (const Row row : snapshot.scan(layout.rows, range)) {
+    keys.emplace_back(row.key);
+    if (keys.size() > batch_records_max) break;
+  }
+  return keys;
 }
+
+// A snapshot from after the start of a build, which lists the records that it has to enter. Writers enter those that they add later, and
+// may add them faster than a build could pass them.
+class Guide {
+ public:
+  explicit Guide(Database& database) : database_(database) {}
+
+  // Nullopt if it has none that belongs to that build.
+  std::optional<std::vector<std::string>> first_keys_left(const Layout& layout, size_t index,
+                                                          const Progress& progress) {
+    is_wanted_ = true;
+    if (!snapshot_ || !progress.is_named) return std::nullopt;
+    try {
+      const std::optional<Bytes> then = snapshot_->peek(layout.index_tables[index], progress_key);
+      if (!then || !then->ends_with(progress.end) || !database_.holds(snapshot_->point()))
+        return std::nullopt;
+      std::vector<std::string> keys = first_keys(*snapshot_, layout, progress.left);
+      is_wanted_ = false;
+      return keys;
+    } catch (const Error& error) {
+      if (error.code() != Errc::snapshot_expired && error.code() != Errc::not_found &&
+          error.code() != Errc::outcome_unknown)
+        throw;
+      return std::nullopt;
+    }
+  }
+
+  // Between transactions.
+  void renew_if_wanted() {
+    if (!std::exchange(is_wanted_, false)) return;
+    snapshot_.reset();
+    snapshot_ = database_.snapshot();
+  }
+
+ private:
+  Database& database_;
+  std::optional<Snapshot> snapshot_;
+  bool is_wanted_ = false;
+};
 
 // A salvaged index is not emptied, since release 0.7.0 goes on using it.
-void build_some(Transaction& transaction, const Layout& layout, size_t index) {
+void build_some(Transaction& transaction, const Layout& layout, size_t index, Guide& guide) {
   const Table table = layout.index_tables[index];
   std::optional<std::string> next = transaction.get(table, progress_key);
   if (!layout.salvaged.contains(index)) {
@@ -55,16 +123,19 @@ void build_some(Transaction& transaction, const Layout& layout, size_t index) {
     if (!try_finish_weeding(transaction, layout, index, next->erase(0, past_every_record.size()))) return;
     next.reset();
   }
-  const Range left = left_to_enter(layout, next.value_or(""));
-  Cursor cursor = transaction.scan(layout.rows, left);
-  std::string entered;
-  size_t records = 0, bytes = 0;
-  for (const auto [key, row] : cursor) {
-    if (++records > batch_records_max || bytes > batch_bytes_max)
-      return transaction.put(table, progress_key, entered + last_to_enter(transaction, layout, left));
-    bytes += row.size();
-    entered = key;
-    const Stored record{std::string(key), decode_record(layout, key, row)};
+  const Progress progress(layout, next.value_or(""));
+  std::optional<std::vector<std::string>> keys = guide.first_keys_left(layout, index, progress);
+  if (!keys) keys = first_keys(transaction, layout, progress.left);
+  size_t bytes = 0;
+  for (size_t place = 0; place < keys->size(); ++place) {
+    if (place == batch_records_max || bytes > batch_bytes_max)
+      return transaction.put(table, progress_key,
+                             (*keys)[place - 1] + named_end(transaction, layout, progress));
+    const std::string& key = (*keys)[place];
+    const std::optional<Bytes> row = transaction.peek(layout.rows, key);
+    if (!row) continue;
+    bytes += row->size();
+    const Stored record{key, decode_record(layout, key, *row)};
     is_expired(layout, record.values) ? replace_record(transaction, layout, &record, nullptr)
                                       : enter_record(transaction, layout, index, record);
   }
@@ -125,7 +196,7 @@ Error refusal_of(const Schema& schema, size_t index, const Error& cause) {
 
 // Takes one step. If that shows an index to be impossible, it removes all the new ones and returns why. They become
 // ready together, so nobody has relied on one by then.
-std::optional<Error> narrow(Transaction& transaction, const Gap& gap) {
+std::optional<Error> narrow(Transaction& transaction, const Gap& gap, Guide& guide) {
   StoredSchema schema = gap.wanted.schema;
   // A bulk load that is killed leaves an empty one.
   const std::optional<Table> plain =
@@ -142,7 +213,7 @@ std::optional<Error> narrow(Transaction& transaction, const Gap& gap) {
   for (const size_t index : unready) {
     if (transaction.peek(layout.index_tables[index], progress_key) == past_every_record) continue;
     try {
-      build_some(transaction, layout, index);
+      build_some(transaction, layout, index, guide);
       return std::nullopt;
     } catch (const Error& error) {
       if (error.code() != Errc::constraint && error.code() != Errc::limit_exceeded) throw;
@@ -183,10 +254,12 @@ Records define_durably(Database& database, std::string_view name, std::string_vi
     if (Snapshot snapshot = database.snapshot(); gap.measure(snapshot).is_closed())
       return Records(std::make_shared<Records::State>(snapshot, name, gap.wanted.knowledge));
     std::optional<Error> refusal;
+    Guide guide(database);
     for (bool is_closed = false; !is_closed && !refusal;) {
+      guide.renew_if_wanted();
       database.update([&](Transaction& transaction) {
         is_closed = gap.measure(transaction).is_closed();
-        refusal = narrow(transaction, gap);
+        refusal = narrow(transaction, gap, guide);
       });
       if (!is_closed && !refusal) check_interrupted(database);
     }

@@ -14,4 +14,12 @@ The end could not be kept in the builder's memory. A write that breaks a unique 
 
 Tests: `HalfBuiltIndex.*`.
 
-**Left.** The tester of this fix, a model, showed that the last key bounds only appends at the table's end. Under a key of site and sequence the build still chases any site but the last. No cure was tried, and its script is `everyday/index-build-chases-a-compound-key`.
+**A second route.** The tester of this fix, a model, showed that the last key bounds only appends at the table's end. Under a key of site and sequence the build still chased any site but the last.
+
+So a build now takes its keys from a snapshot, and reads only those records in its transactions. Its work is then what the table held at the start, whatever the keys. Beside eight workers that append, the index was
+ready after 14 s on a busy machine, where it had not been after 30 s. To pass over records whose entry exists would only have been a faster chase.
+
+The snapshot must be from after the index was last emptied. The end alone cannot show that, since two builds may have the same one, so it is followed by a random number. Release 0.9.0 reads that as a bound on the same
+records, and keeps it. A snapshot that has expired, or whose last commit was undone, is replaced. `compact` waits for it as for any reader.
+
+Tests: `BuildBesideWrites.*`.

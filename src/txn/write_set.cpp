@@ -48,21 +48,24 @@ TableWrites& WriteSet::writes_to(uint64_t table) {
   return tables_.try_emplace(table, arena_, rows_).first->second;
 }
 
-void WriteSet::set_row(TableWrites& table, Bytes key, Write write) {
+void WriteSet::set_row(uint64_t id, TableWrites& table, Bytes key, Write write) {
   write.depth = depth_;
-  if (write.kind != Write::Kind::erase) table.revived_at = version_;
+  if (write.kind != Write::Kind::erase) {
+    table.revived_at = version_;
+    if (spill_) spill_->cleared.take_out(id, key);
+  }
   table.rows.assign(key, write, on_change(row_undo_));
   totals_.bytes += key.size() + write.value.size();
 }
 
 void WriteSet::put(uint64_t table, Bytes key, Bytes value) {
   make_room(key, value);
-  set_row(writes_to(table), key, {.kind = Write::Kind::put, .value = rows_.copy(value)});
+  set_row(table, writes_to(table), key, {.kind = Write::Kind::put, .value = rows_.copy(value)});
 }
 
 void WriteSet::erase(uint64_t table, Bytes key) {
   make_room(key, {});
-  set_row(writes_to(table), key, {.kind = Write::Kind::erase});
+  set_row(table, writes_to(table), key, {.kind = Write::Kind::erase});
 }
 
 // Joins the range with those that it touches.
@@ -110,27 +113,37 @@ void WriteSet::erase(uint64_t table, KeyRange range) {
 
 // A run cannot change, so each of its rows is erased by itself. That may spill, and may fail half-way.
 void WriteSet::erase_spilled(uint64_t table, const Range& range) {
-  constexpr size_t keys_at_once = 1024;
   savepoint(0);
   const Depth depth = depth_;
   try {
     TableWrites& writes = writes_to(table);
     const KeyRange keys = view_of(range);
     if (!writes.created) add_range(writes.erased, keys);
-    for (std::string from = range.begin;;) {
-      std::vector<std::string> found;
-      for (auto row = writes.rows.lower_bound(from);
-           row != writes.rows.end() && keys.ends_after(row->first) && found.size() < keys_at_once; ++row) {
-        if (row->second.kind != Write::Kind::erase) found.emplace_back(row->first);
-      }
-      for (const std::string& key : found) erase(table, key);
-      if (found.size() < keys_at_once) break;
-      from = found.back();
-    }
+    for (const Range& part : spill_->cleared.others_in(table, range)) erase_each_row(table, part);
+    if (!keys.empty()) spill_->cleared.add(table, range, depth, writes.rows.size());
     totals_.bytes += keys.begin.size() + keys.end.value_or("").size();
   } catch (...) {
     rollback_to_depth(depth);
     throw;
+  }
+}
+
+void WriteSet::erase_each_row(uint64_t table, const Range& range) {
+  constexpr size_t keys_at_once = 1024;
+  const WrittenRows& rows = writes_to(table).rows;
+  for (std::string from = range.begin;;) {
+    std::vector<std::string> found;
+    for (auto row = rows.lower_bound(from);
+         row != rows.end() && view_of(range).ends_after(row->first) && found.size() < keys_at_once; ++row) {
+      if (row->second.kind == Write::Kind::erase) {
+        reached("txn.passes_erased_row");
+      } else {
+        found.emplace_back(row->first);
+      }
+    }
+    for (const std::string& key : found) erase(table, key);
+    if (found.size() < keys_at_once) return;
+    from = found.back();
   }
 }
 
@@ -143,7 +156,7 @@ bool WriteSet::add(uint64_t table, Bytes key, uint64_t amount) {
   if (row != nullptr) earlier = *row;
 
   if (earlier.kind == Write::Kind::add) {
-    set_row(writes, key, {.kind = Write::Kind::add, .amount = earlier.amount + amount});
+    set_row(table, writes, key, {.kind = Write::Kind::add, .amount = earlier.amount + amount});
     return true;
   }
   if (earlier.kind == Write::Kind::put) {
@@ -228,6 +241,7 @@ void WriteSet::rollback_to_depth(Depth depth) noexcept {
   Arena::Mark kept = marks_ != nullptr ? marks_->rows : spill_->floor;
   for (const Loan& loan : loans_) kept = rows_.mark_above(rows_.mark_above(kept, loan.key), loan.value);
   rows_.rewind(kept);
+  if (spill_) spill_->cleared.note_rollback(depth);
   depth_ = depth;
   rolled_back_at_ = ++version_;
 }

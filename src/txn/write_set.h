@@ -9,6 +9,7 @@
 
 #include "base/hooks.h"
 #include "txn/arena.h"
+#include "txn/cleared_ranges.h"
 #include "txn/large/layer_set.h"
 #include "txn/sorted_map.h"
 #include "txn/written_rows.h"
@@ -174,12 +175,14 @@ class WriteSet {
     Arena::Mark floor;         // of the rows' arena
     std::vector<Marks> marks;  // oldest first
     uint64_t freed_bytes = 0;  // of memory, by all spills
+    ClearedRanges cleared;
   };
 
   TableWrites& writes_to(uint64_t table);
-  void set_row(TableWrites& table, Bytes key, Write write);
+  void set_row(uint64_t id, TableWrites& table, Bytes key, Write write);
   void add_range(TableWrites::Ranges& ranges, KeyRange range);
   void erase_spilled(uint64_t table, const Range& range);
+  void erase_each_row(uint64_t table, const Range& range);
   template <class Value>
   void assign(SortedMap<Value>& map, Bytes key, const std::type_identity_t<Value>& value);
   auto on_change(UndoLog& log);  // for a SortedMap

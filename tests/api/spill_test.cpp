@@ -135,6 +135,33 @@ TEST_F(Spills, EachOfManySavepointsCanBeGoneBackTo) {
   EXPECT_EQ(transaction.commit(), before);  // since it wrote nothing
 }
 
+TEST_F(Spills, AnEraseOfARangeDoesNotWalkWhatEarlierOnesHaveErased) {
+  constexpr uint64_t rounds = 500, queues = 2, far = 1'000'000;
+  Transaction transaction = db().begin();
+  for (uint64_t queue = 0; queue < queues; ++queue) transaction.put(table_, key_of(queue * far), "first");
+  spill(transaction);
+  for (uint64_t round = 1; round <= rounds; ++round) {
+    for (uint64_t first = 0; first < queues * far; first += far) {
+      transaction.put(table_, key_of(first + round), "last");
+      transaction.put(table_, key_of(first + round / 2), "among the erased");
+      transaction.erase(table_, Range{key_of(first), key_of(first + round)});
+    }
+  }
+  EXPECT_LT(times_reached("txn.passes_erased_row"), rounds);
+  EXPECT_EQ(rows_of(transaction, table_), (Rows{{key_of(rounds), "last"}, {key_of(far + rounds), "last"}}));
+}
+
+TEST_F(Spills, AnEraseOfARangeThatWasUndoneIsDoneAgain) {
+  Transaction transaction = db().begin();
+  transaction.put(table_, "row", "spilled");
+  spill(transaction);
+  const Savepoint savepoint = transaction.savepoint();
+  transaction.erase(table_, Range{});
+  transaction.rollback_to(savepoint);
+  transaction.erase(table_, Range{});
+  EXPECT_THAT(rows_of(transaction, table_), testing::IsEmpty());
+}
+
 TEST_F(Spills, RowsAndSavepointsLeaveMemory) {
   const auto heap_bytes = [] { return mallinfo2().uordblks + mallinfo2().hblkhd; };
   constexpr uint64_t count = 100'000, held_max = 2 << 20;  // the keys and their map would take thrice that

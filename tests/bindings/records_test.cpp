@@ -11,6 +11,7 @@
 #include <map>
 #include <random>
 #include <sstream>
+#include <thread>
 
 #include "support/child.h"
 #include "support/temp_dir.h"
@@ -145,6 +146,78 @@ TEST_F(HalfBuiltIndex, ItsBuildDoesNotChaseRecordsThatTheirWritersHaveEntered) {
   define("index(n)");
   EXPECT_LT(db.snapshot().point().number - before, 10);
   EXPECT_EQ(entries(), 11'000);
+}
+
+// The builder asks whether it is interrupted between its steps, and `between` runs then.
+class BuildBesideWrites : public RecordTables {
+ protected:
+  BuildBesideWrites() { append(0, 1000), append(1, 1000); }
+
+  void append(int64_t site, int64_t count) {
+    db.update([&](Transaction& transaction) {
+      for (int64_t id = ends.at(site); id < ends.at(site) + count; ++id)
+        records.insert(transaction, {{"site", site}, {"id", id}, {"n", 2 * id + site}});
+    });
+    ends.at(site) += count;
+  }
+  uint64_t last_commit() { return db.snapshot().point().number; }
+  void build(std::string_view index, const std::function<void(int step)>& between) {
+    bool is_building = false;
+    uint64_t seen = last_commit();
+    int steps = 0;
+    const auto after_step = [&, own = std::this_thread::get_id()] {
+      if (std::this_thread::get_id() != own || !is_building || last_commit() == seen) return false;
+      between(++steps);
+      seen = last_commit();
+      return false;
+    };
+    Database builder = Database::open(dir.file(), {.timeout = test::patience, .interrupted = after_step});
+    is_building = true;
+    Records::define(builder, "t", index);
+    is_building = false;
+  }
+  void expect_every_entry() { EXPECT_EQ(stored().size(), 1 + 2 * (ends[0] + ends[1])); }
+
+  const Records records = define("site integer, id integer, n integer, primary key(site, id)");
+  std::array<int64_t, 2> ends{};
+};
+
+TEST_F(BuildBesideWrites, ItDoesNotChaseAppendsInTheMiddleOfTheTable) {
+  int steps = 0;
+  build("index(n)", [&](int step) {
+    if ((steps = step) < 60) append(0, 300);
+  });
+  EXPECT_LT(steps, 30);
+  expect_every_entry();
+}
+
+// The other builder empties the index, and stops no further on than the first had come.
+TEST_F(BuildBesideWrites, ABuildThatAnotherHasStartedAgainMissesNoRecord) {
+  build("unique(n)", [&](int step) {
+    if (step != 4) return;
+    append(0, 10);
+    db.update([&](Transaction& transaction) {
+      records.insert(transaction, {{"site", 0}, {"id", -1}, {"n", 0}});
+      records.erase(transaction, {0, -1});
+    });
+    std::atomic<bool> stops = false;
+    Database other = Database::open(dir.file(), {.interrupted = [&] { return stops.load(); }});
+    stops = true;
+    while (stored().at("records/t/unique-2 ").empty()) {
+      EXPECT_THROW(Records::define(other, "t", "unique(n)"), Error);
+      db.checkpoint();
+    }
+  });
+  expect_every_entry();
+}
+
+TEST_F(HalfBuiltIndex, ItsBuildGoesOnFromTheProgressOfRelease09) {
+  db.update([&](Transaction& transaction) {
+    transaction.put(transaction.find_table("records/t/index-1").value(), "",
+                    "\x19\xFF\x1A\x03\xE7");  // ids 255 and 999
+  });
+  define("index(n)");
+  EXPECT_EQ(entries(), 1000);
 }
 
 TEST_F(HalfBuiltIndex, ItsBuildGoesOnFromTheProgressOfAnEarlierRelease) {

@@ -139,7 +139,8 @@ class Connection {
 
   async #close() {
     for (const call of this.#calls.values()) this.#cancel(call, interruption());
-    await Promise.allSettled(this.#tasks);
+    // One call takes only about two million.
+    for (const task of this.#tasks) await Promise.allSettled([task]);
     this.isOpen = false;
     await native.close(this.handle);
   }
