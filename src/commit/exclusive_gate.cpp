@@ -24,6 +24,8 @@ constexpr Nanos heir_after = 2 * millisecond;
 constexpr Nanos heir_patience = 500 * microsecond;
 constexpr int heir_doublings_shift = 16;  // of GateState::heir
 constexpr uint64_t heir_doublings_max = 8;
+constexpr Nanos respite_silence_max = 50 * millisecond;
+constexpr Nanos respite_nap = millisecond;
 constexpr uint64_t tentative_bit = 1U << 31;  // of GateState::holder
 
 static_assert(slots_in_all < INT16_MAX);
@@ -63,21 +65,32 @@ ExclusiveGate::ExclusiveGate(const Region& region, HandleLivenessFutex& liveness
 
 void ExclusiveGate::acquire(const Deadline& deadline, bool tentatively, bool may_pass) {
   if (held_as_ != 0) return;
-  const uint64_t name = name_ | liveness_futex_.hold() << 16 | (tentatively ? tentative_bit : 0);
+  std::optional<GatePlace> place;
+  take(place, deadline, {.is_tentative = tentatively, .may_pass = may_pass});
+}
+
+bool ExclusiveGate::try_acquire(std::optional<GatePlace>& place, const Deadline& deadline, Nanos slice) {
+  const Terms terms{.whole_wait = deadline.left() > slice ? &deadline : nullptr};
+  return !caught([&] { take(place, deadline.for_step(std::min(slice, deadline.left())), terms); },
+                 Errc::busy);
+}
+
+void ExclusiveGate::take(std::optional<GatePlace>& place, const Deadline& deadline, const Terms& terms) {
+  const uint64_t name = name_ | liveness_futex_.hold() << 16 | (terms.is_tentative ? tentative_bit : 0);
   const ScopeExit unless_held([&]() noexcept {
     outwaits_tentative_until_ = 0;
-    if (held_as_ != 0) return;
-    place_.reset();
-    liveness_futex_.release();
+    if (held_as_ == 0) liveness_futex_.release();
   });
-  if (tentatively) outwaits_tentative_until_ = platform::now() + 2 * tentative_hold_max;
-  wait_in_line(place_.emplace(region_), deadline, may_pass);
+  if (terms.is_tentative) outwaits_tentative_until_ = platform::now() + 2 * tentative_hold_max;
+  wait_in_line(place ? *place : place.emplace(region_), deadline, terms);
   do {
     wait_until_open(deadline);
     make_way_for_heir(deadline);
+    make_way_for_long_work(terms.whole_wait != nullptr ? *terms.whole_wait : deadline);
     region_->gate.takings.fetch_add(1);
   } while (!region_->gate.holder.compare_exchange(0, name));
   held_as_ = name;
+  place_.emplace(std::move(*place));
   taken_at_ = platform::now();
   stop_waiting();
   fence_committers(region_);
@@ -85,10 +98,10 @@ void ExclusiveGate::acquire(const Deadline& deadline, bool tentatively, bool may
 
 // Staying awake pays only behind quick transactions, and we take those ahead to be like our own. One whose time is up
 // tries an open gate out of turn, since those ahead may all be dead.
-void ExclusiveGate::wait_in_line(GatePlace& place, const Deadline& deadline, bool may_pass) {
+void ExclusiveGate::wait_in_line(GatePlace& place, const Deadline& deadline, const Terms& terms) {
   // A tentative holder may be waiting for the last commit's flush, and then write.
   const auto is_held_idly = [&] {
-    return may_pass && (region_->gate.holder.load() & tentative_bit) != 0 &&
+    return terms.may_pass && (region_->gate.holder.load() & tentative_bit) != 0 &&
            confirmed(region_).position >= region_->log.head.key();
   };
   Nanos held_up = 0;
@@ -96,7 +109,10 @@ void ExclusiveGate::wait_in_line(GatePlace& place, const Deadline& deadline, boo
   const auto is_at_front = [&] { return place.is_at_front(); };
   for (bool may_spin = typical_hold_ < line_spin_max / 2; !is_at_front();) {
     const uint64_t holder = region_->gate.holder.load();
-    if (holder == 0 && deadline.passed()) return;
+    if (holder == 0 && deadline.passed()) {
+      if (terms.whole_wait == nullptr) return;
+      deadline.check(region_.path(), "its turn");
+    }
     if (held_up >= tentative_hold_max) return reached("exclusive.leaves_line");
     const Probe probe = deadline.passed()      ? Probe::at_once
                         : place.is_probe_due() ? Probe::if_held_long
@@ -106,7 +122,7 @@ void ExclusiveGate::wait_in_line(GatePlace& place, const Deadline& deadline, boo
       spinner.until(is_at_front, line_spin_max);
     } else {
       const std::optional<Nanos> idle_at = is_held_idly() ? std::optional(platform::now()) : std::nullopt;
-      place.rest(std::max(deadline.left(), probe_after));
+      place.rest(deadline.for_step(std::max(deadline.left(), probe_after)));
       if (idle_at && is_held_idly()) held_up += platform::now() - *idle_at;
     }
   }
@@ -122,11 +138,13 @@ bool ExclusiveGate::confirm() {
 
 void ExclusiveGate::release() noexcept {
   if (held_as_ == 0) return;
+  const Nanos held_for = platform::now() - taken_at_;
+  region_->gate.last_hold.set(held_for);
   region_->gate.holder.compare_exchange(std::exchange(held_as_, 0), 0);
   place_.reset();
   wake_sleepers(region_);
   liveness_futex_.release();
-  typical_hold_ += (std::min(platform::now() - taken_at_, line_spin_max) - typical_hold_) / 4;
+  typical_hold_ += (std::min(held_for, line_spin_max) - typical_hold_) / 4;
 }
 
 // The liveness futex is quick. The file lock is sure: it needs no thread, and outlasts the reuse of the slot.
@@ -163,7 +181,7 @@ void ExclusiveGate::wait_until_open(const Deadline& deadline) {
 
 void ExclusiveGate::sleep_while_held(uint64_t holder, Waiter& waiter, const Deadline& deadline) {
   const Nanos least = outwaits_tentative_until_ != 0 ? probe_after : 0;
-  waiter.sleep(probe_interval, Deadline(std::max(deadline.left(), least)));
+  waiter.sleep(probe_interval, deadline.for_step(std::max(deadline.left(), least)));
   const bool probes = deadline.left() == 0 || waiter.is_probe_due();
   if (!try_evict(holder, probes ? Probe::at_once : Probe::no)) check(deadline, holder);
 }
@@ -218,6 +236,27 @@ void ExclusiveGate::make_way_for_heir(const Deadline& deadline) {
     waited = sighting.unchanged_for(heir, platform::now());
   }
   region_->gate.heir.compare_exchange(heir, 0);
+}
+
+void ExclusiveGate::ask_for_respite(const Region& region) {
+  region->gate.respite_steps.fetch_add(1);
+}
+
+// Each look counts as a taking, so that the line knows its front to be alive.
+void ExclusiveGate::make_way_for_long_work(const Deadline& deadline) {
+  GateState& gate = region_->gate;
+  if (gate.respite_steps.load() == 0) return;
+  const Deadline respite(std::min(static_cast<Nanos>(gate.last_hold.get()), deadline.left() / 2));
+  for (Sighting sighting; !respite.passed() && gate.holder.load() == 0 && !deadline.interrupted();) {
+    const uint64_t steps = gate.respite_steps.load();
+    if (steps == 0 || sighting.unchanged_for(steps, platform::now()) >= respite_silence_max) {
+      gate.respite_steps.compare_exchange(steps, 0);
+      break;
+    }
+    reached("exclusive.gives_respite");
+    gate.takings.fetch_add(1);
+    platform::sleep_for(respite.nap(respite_nap));
+  }
 }
 
 void ExclusiveGate::stop_waiting() noexcept {

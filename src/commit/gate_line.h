@@ -15,14 +15,14 @@ namespace wharf {
 class GatePlace {
  public:
   explicit GatePlace(const Region& region);
-  GatePlace(const GatePlace&) = delete;
+  GatePlace(GatePlace&& other) noexcept;
   GatePlace& operator=(const GatePlace&) = delete;
   ~GatePlace();
 
   bool is_at_front() const { return ticket_ <= line_.front.load(); }
   bool is_near_front() const { return ticket_ <= line_.front.load() + awake_behind_front; }
   // Sleeps until the line may have moved, or moves it. The caller then looks again.
-  void rest(platform::Nanos longest);
+  void rest(const Deadline& deadline);
   bool is_probe_due() { return is_near_front() || waiter_.is_probe_due(); }
 
  private:
@@ -35,6 +35,7 @@ class GatePlace {
   LineState& line_;
   uint64_t ticket_;
   Waiter waiter_;
+  bool was_moved_ = false;
   Sighting standstill_;
   uint64_t moved_to_ = 0;  // by this waiter, last time
   uint64_t stride_ = 1;    // doubles while nobody answers, so that a crowd of the dead costs little

@@ -21,6 +21,7 @@ class Throttle {
   // One who `holds_others_up` does not queue behind them.
   void before_commit(const Deadline& deadline, diag::Stopwatch& stopwatch, bool holds_others_up = true);
   void after_try(Retry retry) noexcept;
+  void note_queued() { is_retry_ = true; }
   void give_up() noexcept { admission_.leave(); }
   void after_flush() noexcept { admission_.note_return(); }
   void after_commit(uint64_t record_bytes);

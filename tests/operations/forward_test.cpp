@@ -557,6 +557,26 @@ TEST_F(Forwarding, AnExclusiveTransactionShutsOutEveryHostUntilItEnds) {
   put(primary(), "k", "free");
 }
 
+TEST_F(Forwarding, EachExclusiveTransactionKeepsOnePlaceInThePrimarysLine) {
+  const LineState& line = handle_of(primary()).log().region()->gate.line;
+  std::optional<Transaction> holder = primary().begin_exclusive();
+  const uint64_t before = line.tickets.load();
+  std::array<std::future<void>, 4> waiters;
+  for (std::future<void>& waiter : waiters) {
+    waiter = std::async(std::launch::async, [&] {
+      Transaction turn = standby().begin_exclusive();
+      increment(turn);
+      turn.commit();
+    });
+  }
+  EXPECT_TRUE(eventually([&] { return line.tickets.load() >= before + waiters.size(); }));
+  std::this_thread::sleep_for(200ms);  // several of the applier's slices
+  holder.reset();
+  for (std::future<void>& waiter : waiters) waiter.get();
+  EXPECT_EQ(line.tickets.load(), before + waiters.size());
+  EXPECT_EQ(get(standby()), "4");
+}
+
 TEST_F(Forwarding, AnExclusiveTransactionThatHasLostTheGateCommitsNothing) {
   Transaction holder = standby().begin_exclusive();
   increment(holder);
@@ -694,6 +714,24 @@ TEST_F(LargeForwarding, ALargeTransactionGoesInPartsAndStartsAgainWithTheLink) {
   EXPECT_EQ(counter(), 1U);
   EXPECT_EQ(contents_of(standby().snapshot())["t"].size(), rows + 2U);
   expect_sound(primary());
+}
+
+// Each turn is longer than one of the applier's slices.
+TEST_F(LargeForwarding, ALargeTransactionIsNotStarvedByThePrimarysExclusiveOnes) {
+  std::atomic<int> turns = 0;
+  const auto take_turns = [&](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); ++turns) {
+      const Transaction turn = primary().begin_exclusive();
+      std::this_thread::sleep_for(60ms);
+    }
+  };
+  const std::jthread one(take_turns), another(take_turns);
+  ASSERT_TRUE(eventually([&] { return turns > 1; }));
+  standby().update([&](Transaction& writes) {
+    for (int row = 0; row < 6000; ++row)
+      writes.put(table_, "row" + std::to_string(row), std::string(1000, 'v'));
+  });
+  EXPECT_EQ(contents_of(standby().snapshot())["t"].size(), 6001U);
 }
 
 }  // namespace

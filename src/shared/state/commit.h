@@ -47,6 +47,9 @@ struct alignas(128) GateState {
   BellState signal;          // rung when it opens
   Atomic<uint32_t> wakings;  // shared/waiter.h
   Atomic<uint32_t> takings;  // a hint: raised before each, so that waiters can tell two by one holder apart
+  Atomic<uint64_t>
+      respite_steps;  // a hint: raised by long work that has been held up, and cleared by a taker once it stands still
+  platform::Counter last_hold;  // a hint: in nanoseconds, set by each holder as it lets go
   LineState line;
   DisclosureState disclosure;
 };

@@ -41,7 +41,10 @@ struct Job {
   State state = State::ready;
   bool was_stalled = false;
   bool has_queued = false;    // with its next member, and so needs no second turn if that loses
-  Claims::Cleared cleared{};  // for a lock
+  uint32_t gate_takings = 0;  // when it arrived
+  // For a lock.
+  Claims::Cleared cleared{};
+  std::optional<GatePlace> place{};
 };
 
 // What the last run of one member's body came to.
@@ -83,7 +86,8 @@ struct Applier::Parts {
   void conclude(Trial& trial);
   void wait_for_claims(Job& job, Job::State state);
   bool try_commit(std::vector<Trial>& trials);
-  bool try_lock(Job& job);
+  void line_up_locks();
+  void try_lock(Job& job, Nanos slice);
   void commit_under_lock(Job& job);
   void look_at_waiters();
   void run_jobs();
@@ -101,6 +105,8 @@ struct Applier::Parts {
   std::optional<Channel> channel;
   Engine::WorkspacePtr workspace{nullptr, {&engine}};
   Engine::WorkspacePtr locked{nullptr, {&engine}};  // has the exclusive gate
+  Engine::WorkspacePtr taker{nullptr, {&engine}};   // waits for that
+  bool is_in_line = false;                          // this round has ended in a wait for it
   uint64_t lock_request = 0;
   std::map<uint32_t, Partial> partials;  // by slot
   std::list<Job> jobs;
@@ -148,7 +154,8 @@ Job& Applier::Parts::add_job(uint64_t request, uint64_t slot, const Terms& terms
   if (!claims.has_turn(slot)) claims.leave_line(slot);
   Job& job = jobs.emplace_back(Job{.verdict = {.request = request, .slot = static_cast<uint32_t>(slot)},
                                    .terms = terms,
-                                   .arrived_at = handle.ordered()});
+                                   .arrived_at = handle.ordered(),
+                                   .gate_takings = handle.log().region()->gate.takings.load()});
   job.terms.patience = std::clamp<Nanos>(terms.patience, 0, Deadline::forever);
   job.terms.rerun = std::max<Nanos>(terms.rerun, 0);
   if (!may_write)
@@ -308,8 +315,12 @@ void Applier::Parts::conclude(Trial& trial) {
 bool Applier::Parts::try_commit(std::vector<Trial>& trials) {
   if (trials.empty()) return true;
   Job& first = *trials.front().job;
-  const bool needs_long = (first.was_stalled || first.bytes.size() > small_request_bytes) &&
-                          !ExclusiveGate::holder(handle.log().region());
+  const Region& region = handle.log().region();
+  const bool is_large = first.bytes.size() > small_request_bytes;
+  // A small one slips in between two holders. A large one waits for many, once it has seen that they let go.
+  const bool needs_long = ExclusiveGate::holder(region)
+                              ? is_large && region->gate.takings.load() != first.gate_takings
+                              : is_large || first.was_stalled;
   const Nanos limit = std::max(wait_slice, needs_long ? first.patience_left(platform::now()) : 0);
   std::optional<Error> failure;
   tickets.clear();
@@ -346,19 +357,27 @@ bool Applier::Parts::try_commit(std::vector<Trial>& trials) {
   return !is_stalled;
 }
 
-bool Applier::Parts::try_lock(Job& job) {
-  if (claims.must_wait(job.verdict.slot, nullptr, job.arrived_at, job.cleared)) return true;
-  Engine::WorkspacePtr taker = engine.workspace();
+// Each has its own place in the primary's line, so that turns go in the order of coming on all hosts.
+void Applier::Parts::line_up_locks() {
+  for (Job& job : jobs) {
+    if (job.is_lock() && job.state == Job::State::ready && !job.place &&
+        !claims.must_wait(job.verdict.slot, nullptr, job.arrived_at, job.cleared))
+      job.place.emplace(handle.log().region());
+  }
+}
+
+void Applier::Parts::try_lock(Job& job, Nanos slice) {
+  if (!taker) taker = engine.workspace();
   Committer& committer = taker->lane().committer();
   committer.join_work_of(workspace->lane().committer());
   committer.check_tenure();
-  const Deadline deadline(std::clamp<Nanos>(job.patience_left(platform::now()), 0, wait_slice));
-  if (caught([&] { committer.begin_exclusive(deadline); }, Errc::busy)) return false;
+  const Deadline deadline(std::max<Nanos>(job.patience_left(platform::now()), 0));
+  is_in_line = !committer.try_begin_exclusive(job.place, deadline, slice);
+  if (is_in_line) return;
   reached("forward.locked");
   locked = std::move(taker);
   lock_request = job.verdict.request;
   answer(job, Outcome::done);
-  return false;
 }
 
 void Applier::Parts::commit_under_lock(Job& job) {
@@ -385,28 +404,35 @@ void Applier::Parts::look_at_waiters() {
   }
 }
 
-// In the order of their coming, but for those that wait for claims.
+// In the order of their coming, but for those that wait for claims or are far back in the gate's line.
 void Applier::Parts::run_jobs() {
   const auto is_holders = [&](const Job& job) {
     return job.state == Job::State::ready && job.terms.lock == lock_request && !job.is_lock();
   };
+  is_in_line = false;
+  line_up_locks();
   if (locked) {
     const auto job = std::ranges::find_if(jobs, is_holders);
     if (job == jobs.end()) return;
     commit_under_lock(*job);
   }
   std::vector<Trial> trials;
+  Job* next_lock = nullptr;
   for (Job& job : jobs) {
-    if (job.state != Job::State::ready) continue;
+    if (job.state != Job::State::ready || (job.is_lock() && !job.place)) continue;
+    if (job.is_lock() && !job.place->is_near_front()) {
+      if (next_lock == nullptr) next_lock = &job;
+      continue;
+    }
     const bool goes_alone = job.is_lock() || job.bytes.size() > small_request_bytes;
     if ((goes_alone || trials.size() + job.request.members.size() > members_max) && !try_commit(trials))
       return;
-    if (job.is_lock() && !try_lock(job)) return;
+    if (job.is_lock()) return try_lock(job, wait_slice);
     for (size_t member = job.verdict.committed; member < job.request.members.size(); ++member)
       trials.push_back({&job, member});
     if (goes_alone && !try_commit(trials)) return;
   }
-  try_commit(trials);
+  if (try_commit(trials) && next_lock != nullptr) try_lock(*next_lock, poll_max);
 }
 
 // Returns when to look again.
@@ -457,7 +483,7 @@ Nanos Applier::apply(std::span<const std::string> messages) {
   parts.run_jobs();
   parts.look_at_waiters();
   const bool has_lock_waiters = parts.grant_locks();
-  return std::min(parts.refuse_overdue(), has_lock_waiters ? poll_min : idle_poll);
+  return std::min(parts.refuse_overdue(), parts.is_in_line ? 0 : has_lock_waiters ? poll_min : idle_poll);
 }
 
 }  // namespace wharf::txn::forward

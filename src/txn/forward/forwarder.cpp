@@ -5,6 +5,7 @@
 #include "handle/settle.h"
 #include "handle/standby.h"
 #include "history/tokens.h"
+#include "shared/backoff.h"
 #include "shared/trace.h"
 #include "txn/conflict_notes.h"
 #include "txn/expiries.h"
@@ -68,10 +69,11 @@ class Forwarder {
   enum class Ran { wrote, read, must_rerun };
 
   void begin() {
+    Backoff backoff(rewrite_nap);
     while (caught([&] { workspace_.begin(Mode::writing, Start::ordered); }, Errc::not_primary)) {
       deadline_.check(handle_.path(),
                       "this standby's relay to finish undoing commits, or copying the database");
-      platform::sleep_for(rewrite_nap);
+      backoff.sleep(deadline_);
     }
     workspace_.forwarding().is_on = true;
     workspace_.lane().committer().begin_work();

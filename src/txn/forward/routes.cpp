@@ -4,6 +4,7 @@
 #include "base/scope_exit.h"
 #include "handle/freshness.h"
 #include "handle/settle.h"
+#include "shared/backoff.h"
 #include "shared/trace.h"
 #include "txn/forward/forwarder.h"
 #include "txn/forward/sender.h"
@@ -121,8 +122,9 @@ bool try_commit_here(Engine& engine, Workspace& workspace, const auto& here) {
 Engine::WorkspacePtr begin(Engine& engine, Mode mode, Fresh fresh, const ExclusiveOptions* options) {
   if (mode == Mode::reading || !may_forward(engine)) return engine.begin(mode, fresh, options);
   Handle& handle = engine.handle();
+  Backoff backoff(failover_nap);
   // NOLINTNEXTLINE(clang-analyzer-deadcode.DeadStores): the analyzer does not follow the catch below
-  for (const Deadline deadline = handle.deadline();; platform::sleep_for(failover_nap)) {
+  for (const Deadline deadline = handle.deadline();; backoff.sleep(deadline)) {
     try {
       return WriteGate(handle.log()).is_open() ? engine.begin(mode, fresh, options)
                                                : begin_forwarded(engine, mode, options);

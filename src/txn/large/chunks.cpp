@@ -63,6 +63,8 @@ LogPosition Chunker::commit(Lane& lane, const std::function<void(Chunk&)>& work,
   if (has_company_ && !at_once) lane.committer().keep_lead_of_zeros();
   if (!at_once) leave_room();
   check_interrupt();
+  if (call_.held_up() != 0) ExclusiveGate::ask_for_respite(handle_.log().region());
+  lane.committer().pass_admission();  // or it would wait for the whole crowd before each chunk
   uint32_t budget = sometimes("txn.tiny_chunk") ? 1 : budget_pages();
   platform::Nanos built_from = 0;
   EpochOpener epoch_opener;

@@ -6,6 +6,7 @@
 
 #include "base/hooks.h"
 #include "base/scope_exit.h"
+#include "shared/backoff.h"
 #include "shared/spinner.h"
 
 namespace wharf::txn {
@@ -408,7 +409,10 @@ bool LockHolder::note_rest() {
 
 // One nap.
 void LockHolder::rest() {
-  if (!obstacle_) return platform::sleep_for(nap_behind_runner);
+  if (!obstacle_) {  // it has no seat
+    const Nanos waited = patience().waited();
+    return Backoff::sleep_after(waited, nap_behind_runner, Deadline(doubtful_wait_max - waited));
+  }
   const Obstacle& obstacle = *obstacle_;
   LockSeat& other = table_.seat(obstacle.place.seat);
   Patience& waiting = patience();

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "shared/backoff.h"
 #include "txn/workspace.h"
 
 namespace wharf::txn {
@@ -50,12 +51,12 @@ bool Locker::start_slowly() {
   const uint64_t others = route_.join_early_runs();
   if (others == 0) return false;
   const uint64_t goal = kind()->runs() + others;
-  const platform::Nanos until = platform::now() + static_cast<platform::Nanos>(others) * early_run_wait_max;
+  const Deadline deadline(static_cast<platform::Nanos>(others) * early_run_wait_max);
   const auto may_go = [&] {
     const uint64_t runs = kind()->runs();
-    return !kind()->is_young() || runs + runs / early_runs_per_rival >= goal || platform::now() >= until;
+    return !kind()->is_young() || runs + runs / early_runs_per_rival >= goal || deadline.passed();
   };
-  while (!may_go()) platform::sleep_for(early_run_nap);
+  for (Backoff backoff(early_run_nap); !may_go();) backoff.sleep(deadline);
   return true;
 }
 
