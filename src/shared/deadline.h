@@ -55,7 +55,13 @@ class Deadline {
   }
   // Giving up on a flush leaves the outcome unknown, which is worse than being late. So a commit that was
   // ordered at the last moment still gets half the timeout.
-  Deadline for_flush() const { return for_step(std::max(left(), timeout_ / 2)); }
+  Deadline for_flush() const {
+    Deadline step = for_step(std::max(left(), timeout_ / 2));
+    step.is_for_flush_ = true;
+    return step;
+  }
+  bool is_for_flush() const { return is_for_flush_; }
+  platform::Nanos timeout() const { return timeout_; }
 
   platform::Nanos left() const {
     return std::max<platform::Nanos>(std::min(end_, limit_) - platform::now(), 0);
@@ -137,6 +143,7 @@ class Deadline {
   mutable platform::Nanos held_up_ = 0;
   platform::Nanos setbacks_ = 0;
   mutable bool was_interrupted_ = false;
+  bool is_for_flush_ = false;
 };
 
 // Tells a busy loop when to check its deadline: once in each poll_interval, counting from the first call.

@@ -39,6 +39,7 @@ class Outcome : public testing::Test {
       if (step == "tend.flushes") fail(Errc::busy, "the test", "it decides who flushes");
       if (step == "read.mid_copy" && std::exchange(next_read_expires, false))
         fail(Errc::snapshot_expired, "the test", "it ends the snapshot");
+      if (step == "flush.outwaits_own_thread" && lets_flush_go_) board_->holds_flush = false;
       if (step == dying_at_) raise(SIGKILL);
       if (step == stopping_at_) raise(SIGSTOP);
       for (; step == "flush.before_write" && board_->holds_flush; usleep(100)) board_->flush_is_held = true;
@@ -95,6 +96,7 @@ class Outcome : public testing::Test {
   std::string_view dying_at_;
   std::string_view stopping_at_;
   std::atomic<bool> never_flushes_ = false;
+  std::atomic<bool> lets_flush_go_ = false;  // once a commit outwaits it
 };
 
 TEST_F(Outcome, ALostCommitIsNeverConfirmed) {
@@ -410,6 +412,17 @@ TEST_F(Outcome, ATicketIsLookedUpAgainIfTheSnapshotExpires) {
     EXPECT_NO_THROW(EXPECT_TRUE(waits ? database.wait(ticket) == ticket.position : database.poll(ticket)));
     EXPECT_FALSE(std::exchange(next_read_expires, false));
   }
+}
+
+TEST_F(Outcome, ACommitWithNoTimeOutwaitsAFlushByItsOwnHandle) {
+  options_.timeout = std::chrono::seconds(0);
+  Database database = open();
+  database.update(putting("before"));
+  lets_flush_go_ = board_->holds_flush = true;
+  std::ignore = database.update_deferred(putting("deferred"));
+  EXPECT_TRUE(eventually([&] { return board_->flush_is_held.load(); }));
+  EXPECT_NO_THROW(database.update(putting("hurried")));
+  board_->holds_flush = false;
 }
 
 // Each sign of a rollback ends an epoch, and a file that cannot grow lists only the latest.
