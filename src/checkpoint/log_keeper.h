@@ -3,6 +3,7 @@
 // full. Thread-safe.
 #pragma once
 
+#include "checkpoint/deputy.h"
 #include "checkpoint/room.h"
 #include "checkpoint/stint.h"
 #include "checkpoint/sweeper.h"
@@ -23,6 +24,9 @@ class LogKeeper {
   void await_shortening(const Deadline& deadline) const;  // after that gave Errc::busy
   // After each commit. `watch` is the caller's own view of the checkpoint turn.
   void nudge_if_needed(Lease& watch) noexcept;
+  bool works_for_all() const { return deputy_.may_work(); }
+  // For a handle that may be idle, beside writers that are killed before they get anywhere.
+  void see_to_late_sweep() noexcept;
 
   // Returns once everything ordered so far is in the main file, but for a node's tail.
   void checkpoint(Deadline deadline);
@@ -82,6 +86,7 @@ class LogKeeper {
   bool has_stopped_ = false;
   platform::Counter own_commits_{};  // since it took the turn
   uint64_t records_before_ = 0;      // that
+  Deputy deputy_{log_};
   Stint stint_;
   std::optional<platform::Nanos> turn_free_since_;  // while it stands back
   platform::Nanos next_slice_ = 0;                  // of the sweep

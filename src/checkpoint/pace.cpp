@@ -17,7 +17,7 @@ constexpr double speed_max = 1.5;
 // behind by a share of its pages.
 constexpr uint64_t windows_per_sweep = 2;
 constexpr double lag_per_doubling = 0.2;
-constexpr double lag_for_newcomer = 0.25;
+constexpr double late_lag = 0.25;
 
 // In shares of the room. The log may get ahead by `allowance`, and by `earned` more over the sweep, before
 // commits are delayed, and by `ramp` more before they are delayed in full. The room is half of the cap, which
@@ -72,8 +72,8 @@ bool is_overloaded(const Pacing& pacing) {
   return static_cast<double>(pacing.delay) >= base_delay;
 }
 
-bool needs_newcomer(const Load& load, const Pacing& pacing) {
-  return load.awaited || pacing.delay > 0 || pacing.share_due > load.swept + lag_for_newcomer;
+bool is_late(const Load& load, const Pacing& pacing) {
+  return pacing.delay > 0 || pacing.share_due > load.swept + late_lag;
 }
 
 }  // namespace wharf

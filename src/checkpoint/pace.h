@@ -50,8 +50,7 @@ struct Pacing {
 Pacing pace(const Load& load);
 // Whether commits are delayed so much that the sweep should leave out work, though the file then grows for good.
 bool is_overloaded(const Pacing& pacing);
-// A process that has swept keeps a thread and a megabyte or so. A large crowd therefore leaves the work to those who have, unless
-// this says that they are not doing it.
-bool needs_newcomer(const Load& load, const Pacing& pacing);
+// Whether the log has grown so far past the sweep's schedule that perhaps nobody is at it.
+bool is_late(const Load& load, const Pacing& pacing);
 
 }  // namespace wharf

@@ -78,6 +78,9 @@ class Handle {
   Finding find(Ticket ticket);             // see Outcomes::find
   Finding find_with_nonce(Ticket ticket);  // the same, with the point that a caller gets
   Outcomes& outcomes() { return outcomes_; }
+  void offer_to_flush() {  // for all processes, after a commit of this handle's
+    if (keeper_.works_for_all()) outcomes_.offer_to_flush();
+  }
   GivenPositions& given_positions() { return given_positions_; }
   // These two are steps of `settle` (settle.h). The first gives Errc::outcome_unknown.
   void check_files_after_flush();
@@ -125,8 +128,8 @@ class Handle {
   GivenPositions given_positions_{log()};
   IdlePool<Lane>
       idle_lanes_;  // destroyed before the outcomes, which pass on the commits that lanes leave unflushed
-  Maintenance maintenance_{log(), files(), session_.marks_for_checkpoints(), session_.handover(),
-                           session_.parking()};
+  Maintenance maintenance_{
+      log(), files(), session_.marks_for_checkpoints(), session_.handover(), session_.parking(), keeper_};
 };
 
 }  // namespace wharf

@@ -42,7 +42,7 @@ void acknowledge(Handle& handle, Committer* waiter, LogPosition position, LogPos
                  const Deadline& deadline) {
   handle.outcomes().noting_doubt(last, [&] { settle(handle, waiter, position, deadline); });
   if (position == last) handle.outcomes().note_acknowledged(position);
-  if (waiter != nullptr) handle.outcomes().offer_to_flush();
+  if (waiter != nullptr) handle.offer_to_flush();
 }
 
 }  // namespace

@@ -11,7 +11,9 @@
 #include "checkpoint/scratch.h"
 #include "commit/commit_loop.h"
 #include "handle/handle.h"
+#include "platform/instrumented/hooks.h"
 #include "support/child.h"
+#include "support/shared_memory.h"
 #include "support/temp_dir.h"
 #include "wharf/wharf.h"
 
@@ -23,6 +25,10 @@ class Footprint : public testing::Test {
   static void put(Database& database, const std::string& key) {
     database.update(
         [&](Transaction& transaction) { transaction.put(transaction.create_table("t"), key, "value"); });
+  }
+
+  static int64_t entries_in(const char* folder) {
+    return std::distance(std::filesystem::directory_iterator(folder), {});
   }
 
   test::TempDir directory_;
@@ -64,13 +70,10 @@ TEST_F(Footprint, AHandleReadsAndFlushesARecordThatIsStagedBeyondWhatItHasMapped
 }
 
 TEST_F(Footprint, ASecondDatabaseInADirectoryTakesFiveDescriptors) {
-  const auto descriptors = [] {
-    return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {});
-  };
   const Database first = Database::open(path_);
-  const int64_t with_one = descriptors();
+  const int64_t with_one = entries_in("/proc/self/fd");
   const Database second = Database::open(directory_.file("second"));
-  EXPECT_LE(descriptors(), with_one + 5);
+  EXPECT_LE(entries_in("/proc/self/fd"), with_one + 5);
 }
 
 TEST_F(Footprint, ALaneInALargeCrowdCachesFewPages) {
@@ -115,31 +118,98 @@ TEST_F(Footprint, ASweepsListsGoBackToTheSystemThoughTheAllocatorWouldKeepThem) 
   EXPECT_TRUE(child.succeeds()) << child.ending();
 }
 
-TEST_F(Footprint, InALargeCrowdAHandleStartsToSweepOnlyOnceTheSweepIsLate) {
-  constexpr uint64_t window = 256 << 10;
-  const Options options{.geometry = {.segment_bytes = 256 << 10, .checkpoint_bytes = window}};
-  for (int session = 0; session < 2; ++session) {  // or the file would grow, which starts the thread too
-    Database earlier = Database::open(path_, options);
-    put(earlier, concat("key ", session));
-  }
-  Database database = Database::open(path_, options);
+TEST_F(Footprint, InALargeCrowdFewHandlesStartThreadsHoweverMuchWorkThereIs) {
+  constexpr int writers = 60;
+  const Options options{.geometry = {.segment_bytes = 256 << 10, .checkpoint_bytes = 256 << 10}};
   const Handle handle(path_, options);
   std::deque<OwnSlot> crowd;
   while (crowd.size() < 1000) crowd.emplace_back(handle.log().region());
-  int rows = 0;
-  const auto commit_until = [&](double share_due) {
-    while (pace(current_load(handle.log())).share_due <= share_due && database.stats().log_resets == 0)
+  std::vector<Database> databases;
+  while (databases.size() < writers) databases.push_back(Database::open(path_, options));
+  const int64_t before = entries_in("/proc/self/task");
+  for (int row = 0; row < 50 * writers || databases.front().stats().log_resets < 3; ++row)
+    put(databases[row % writers], concat(row, std::string(500, 'k')));
+  EXPECT_LT(entries_in("/proc/self/task") - before, writers / 4);
+}
+
+TEST_F(Footprint, InALargeCrowdAnotherHandleTakesOnTheWorkOnceTheDeputyIsIdle) {
+  const Options options{.geometry = {.segment_bytes = 256 << 10}};
+  const Handle handle(path_, options);
+  std::deque<OwnSlot> crowd;
+  while (crowd.size() < 1000) crowd.emplace_back(handle.log().region());
+  Database first = Database::open(path_, options), second = Database::open(path_, options);
+  auto looks = [&, row = 0](Database& database) mutable {
+    const AtomicLogPoint& looked = handle.log().region()->checkpoint.deputy_looked;
+    const LogPosition before = looked.load();
+    put(database, concat(row++));
+    return looked.load() != before;
+  };
+  int commits = 0;
+  while (!looks(first)) ASSERT_LE(++commits, 2100);
+  for (int round = 0; round < 2 * commits; ++round) {
+    ASSERT_FALSE(looks(second));
+    ASSERT_TRUE(looks(first));
+  }
+  for (commits = 0; !looks(second);) ASSERT_LE(++commits, 2100);
+}
+
+TEST_F(Footprint, AnIdleHandleMakesTheCheckpointsThatKilledWritersLeave) {
+  const Options options{.geometry = {.segment_bytes = 256 << 10, .checkpoint_bytes = 256 << 10}};
+  test::Shared<Atomic<uint32_t>> is_open;
+  const test::Child idle([&] {
+    const Database database = Database::open(path_, options);
+    is_open->store(1);
+    for (;;) pause();
+  });
+  ASSERT_TRUE(test::eventually([&] { return is_open->load() != 0; }));
+  for (int writer = 0; writer < 40; ++writer) {
+    test::Child child([&] {
+      Database database = Database::open(path_, options);
       database.update([&](Transaction& transaction) {
-        transaction.put(transaction.create_table("t"), "key", concat(rows++));
+        transaction.put(transaction.create_table("t"), "key",
+                        std::string(30'000, static_cast<char>(writer + 1)));
       });
-  };
-  const auto has_asked_for_thread = [&] {
-    return handle.log().region()->checkpoint.sweep.thread_started_in.load() != 0;
-  };
-  commit_until(0.1);
-  EXPECT_FALSE(has_asked_for_thread());
-  commit_until(0.3);
-  EXPECT_TRUE(has_asked_for_thread());
+      raise(SIGKILL);
+    });
+    ASSERT_FALSE(child.succeeds());
+  }
+  const Handle looker(path_, options);  // which tends nothing
+  EXPECT_TRUE(test::eventually([&] {
+    const Load load = current_load(looker.log());
+    return !is_late(load, pace(load));
+  }));
+}
+
+TEST_F(Footprint, InALargeCrowdALateSweepTakesPrecedence) {
+  bool is_privileged = false;
+  platform::Thread([&] { is_privileged = platform::take_precedence(); });
+  if (!is_privileged) GTEST_SKIP() << "this process may not lower a niceness";
+  test::Child child([&] {
+    std::atomic<bool> is_held = false, may_go_on = false;
+    std::atomic<int> niceness = 0;
+    instrumented::on_step([&](std::string_view step) {
+      if (step == "sweep.has_precedence") niceness = getpriority(PRIO_PROCESS, gettid());
+      if (step != "sweep.rests") return;
+      is_held = true;
+      may_go_on.wait(false);
+    });
+    const Options options{.log_bytes_max = 32 << 20,
+                          .geometry = {.segment_bytes = 256 << 10, .checkpoint_bytes = 2 << 20}};
+    Database database = Database::open(path_, options);
+    const Handle looker(path_, options);
+    std::deque<OwnSlot> crowd;
+    while (crowd.size() < 1000) crowd.emplace_back(looker.log().region());
+    for (int row = 0; !is_held || pace(current_load(looker.log())).delay == 0; ++row) {
+      database.update([&](Transaction& transaction) {
+        transaction.put(transaction.create_table("t"), concat(row % 1000),
+                        std::string(10'000, 'a' + row % 26));
+      });
+    }
+    may_go_on = true;
+    may_go_on.notify_all();
+    EXPECT_TRUE(test::eventually([&] { return niceness < 0; }));
+  });
+  EXPECT_TRUE(child.succeeds()) << child.ending();
 }
 
 }  // namespace

@@ -80,7 +80,9 @@ struct alignas(128) CheckpointState {
     for (uint64_t old; ((old = features.load()) & flags) != flags;)
       features.compare_exchange(old, old | flags);
   }
+  // A hint, which any committer raises; see checkpoint/deputy.h.
+  alignas(128) AtomicLogPoint deputy_looked;
 };
-static_assert(sizeof(CheckpointState) == 256);
+static_assert(sizeof(CheckpointState) == 384);
 
 }  // namespace wharf
