@@ -2,15 +2,24 @@
 'use strict';
 
 const { existsSync } = require('node:fs');
-const { AbstractChainedBatch, AbstractIterator, AbstractLevel, AbstractSnapshot } = require('abstract-level');
+const {
+  AbstractChainedBatch,
+  AbstractIterator,
+  AbstractLevel,
+  AbstractSnapshot,
+  AbstractSublevel,
+} = require('abstract-level');
 const { open } = require('./index');
-const { copyOf, intersect, keyAfter } = require('./ranges');
+const {copyOf, intersect, keyAfter, toBuffer} = require('./ranges');
 
 const bytesPerBatch = 1 << 20;
 
 function boundsOf({ gt, gte, lt, lte }) {
-  return [gte ?? (gt && keyAfter(gt)), lte ? keyAfter(lte) : lt].map(copyOf);
+  const given = (bound, convert) => (bound === undefined ? undefined : convert(bound));
+  return [given(gte, toBuffer) ?? given(gt, keyAfter), given(lte, keyAfter) ?? given(lt, toBuffer)];
 }
+
+function inFormat(bytes, format) { return format === 'utf8' ? bytes?.toString() : bytes; }
 
 class LevelSnapshot extends AbstractSnapshot {
   constructor(snapshot, options) {
@@ -26,17 +35,16 @@ class LevelSnapshot extends AbstractSnapshot {
 class LevelIterator extends AbstractIterator {
   #table;
   #options;
-  #bounds;
   #snapshot;
   #rows;
 
+  // A bad bound is refused by the first read, since a database cannot close once the making of an iterator has failed.
   constructor(level, table, snapshot, options) {
     super(level, options);
     this.#table = table;
-    this.#options = options;
+    this.#options = {...options};
+    for (const name of ['gt', 'gte', 'lt', 'lte']) this.#options[name] = copyOf(options[name]);
     this.#snapshot = snapshot;
-    this.#bounds = boundsOf(options);
-    this.#start(this.#bounds);
   }
 
   async _next() {
@@ -55,16 +63,17 @@ class LevelIterator extends AbstractIterator {
     return entries;
   }
 
-  _seek(target) {
+  _seek(key) {
+    const target = toBuffer(key);
     const from = this.#options.reverse ? [undefined, keyAfter(target)] : [target, undefined];
-    this.#rows.return();
-    const bounds = this.#bounds;
+    const bounds = boundsOf(this.#options);
+    this.#rows?.return();
     const [begin, end] = intersect(bounds, [target, keyAfter(target)]);
     this.#start(Buffer.compare(begin, end) < 0 ? intersect(bounds, from) : [target, target]);
   }
 
   async _close() {
-    this.#rows.return();
+    this.#rows?.return();
     if (!this.#options.snapshot) this.#snapshot.close();
   }
 
@@ -74,10 +83,12 @@ class LevelIterator extends AbstractIterator {
   }
 
   #nextEntry() {
+    if (!this.#rows) this.#start(boundsOf(this.#options));
     const { done, value: row } = this.#rows.next();
     if (done) return undefined;
-    const [key, value] = this.#options.values ? row : [row, undefined];
-    return [this.#options.keys ? key : undefined, value];
+    const {keys, values, keyEncoding, valueEncoding} = this.#options;
+    const [key, value] = values ? row : [row, undefined];
+    return [keys ? inFormat(key, keyEncoding) : undefined, inFormat(value, valueEncoding)];
   }
 }
 
@@ -89,17 +100,21 @@ class LevelBatch extends AbstractChainedBatch {
     super(level, { add: true });
   }
 
-  _add({ type, key, value }) {
-    this.#operations.push({ type, key: copyOf(key), value: copyOf(value) });
+  _add(operation) {
+    this.#operations.push({...operation, key: copyOf(operation.key), value: copyOf(operation.value)});
   }
 
   _clear() {
     this.#operations = [];
   }
 
-  _write() {
-    return this.db._batch(this.#operations);
-  }
+  _write(options) { return this.db._batch(this.#operations, options); }
+}
+
+class Sublevel extends AbstractSublevel {
+  _chainedBatch() { return new LevelBatch(this); }
+
+  _sublevel(name, options) { return new Sublevel(this, name, options); }
 }
 
 class WharfLevel extends AbstractLevel {
@@ -119,9 +134,13 @@ class WharfLevel extends AbstractLevel {
       'errorIfExists',
       'permanence',
     ];
+    // Strings come as they are, since abstract-level's conversion gives one key for all halves of surrogate pairs.
     super(
-      { encodings: { buffer: true }, ...Object.fromEntries(supports.map((name) => [name, true])) },
-      options,
+        {
+          encodings: {buffer: true, utf8: true},
+          ...Object.fromEntries(supports.map((name) => [name, true])),
+        },
+        options,
     );
     this.#location = location;
     this.#tableName = table;
@@ -150,16 +169,14 @@ class WharfLevel extends AbstractLevel {
     return this.#db.close();
   }
 
-  _getSync(key, options) {
-    return this.#read(options, (snapshot) => snapshot.get(this.#table, key));
-  }
+  _getSync(key, options) { return this.#read(options, (snapshot) => this.#valueIn(snapshot, key, options)); }
 
   async _get(key, options) {
     return this._getSync(key, options);
   }
 
   async _getMany(keys, options) {
-    return this.#read(options, (snapshot) => keys.map((key) => snapshot.get(this.#table, key)));
+    return this.#read(options, (snapshot) => keys.map((key) => this.#valueIn(snapshot, key, options)));
   }
 
   async _has(key, options) {
@@ -196,6 +213,8 @@ class WharfLevel extends AbstractLevel {
     return new LevelBatch(this);
   }
 
+  _sublevel(name, options) { return new Sublevel(this, name, options); }
+
   _clear(options) {
     const [begin, end] = boundsOf(options);
     const limit = options.limit < 0 ? Infinity : options.limit;
@@ -214,6 +233,8 @@ class WharfLevel extends AbstractLevel {
   _snapshot(options) {
     return new LevelSnapshot(this.#db.snapshot(), options);
   }
+
+  #valueIn(snapshot, key, {valueEncoding}) { return inFormat(snapshot.get(this.#table, key), valueEncoding); }
 
   #read(options, work) {
     return options.snapshot ? work(options.snapshot.snapshot) : this.#db.read(work);
