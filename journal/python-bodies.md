@@ -26,10 +26,24 @@ These run on top of the body's frames, so their coroutines held the mark, and so
 | **Pause the tracking from `gc.callbacks`** | Chosen. It costs each collection two calls of a C function |
 | **Look for a frame of an installed signal handler** | Chosen, since Python has no hook around handlers. One that has uninstalled itself still causes a refusal, which loses nothing |
 
-## What cannot be told from sound code
+## Work that finds the transaction by a name
 
-- **A generator that is dropped before it begins.** `next(chain(first(txn), second(txn)))` drops one, and so does a caller that ignores the rows which a helper returns.
-- **A thread, a timer, or a callback that finds the transaction indirectly.** Setting an event or writing a log line queues callbacks too, in Node as well. Such work gets an error when it uses the transaction.
-- **An eager task that has already failed.** It has finished, as has a call whose exception the body caught.
+A block may span awaits, so the coroutines that its thread makes are not all its own. And `self.txn = txn` beside `create_task(self.send_mail())` is common and sound. So 0.9.0 refused only work that was given the transaction (`given_transactions.h`). Release 0.9.1 answers both questions.
 
-A `with` block may span awaits, so the coroutines that its thread makes are not all its own. It is refused only for work that was given its transaction (`given_transactions.h`), or for a new task that has it in a context variable. Nothing shows whether that task will read the variable, and a needless refusal loses nothing. Attributes are not followed, since `self.txn = txn` beside `create_task(self.send_mail())` is common and sound.
+| question | option | verdict |
+|---|---|---|
+| Who started it | List the tasks as the block begins | It costs each block as much as the loop has tasks |
+| | **A token in a context variable** | Chosen. Tasks, their own tasks, callbacks and timers all inherit it, and its reference count shows that there are none. It costs each update or block about 0.5 µs: an empty one takes 1.5 µs, where it took 1.1 |
+| Would it use the transaction | Follow every attribute and global | That refuses `send_mail` |
+| | **Follow only those that its code names** | Chosen (`wharf/_reach.py`). Python's own modules are not entered, since the loop leads to everything. A name that the work assigns is passed over, since that may be a transaction of its own |
+| Was a generator dropped by mistake | Refuse any that has not begun | That refuses `next(chain(first(), second()))` |
+| | **Refuse it if the frame is discarding a call's result** | Chosen. That is the slip of calling a generator as a plain function |
+
+The first search skipped objects that the collector does not track. Those include a suspended frame, and a dictionary that holds only a transaction. The tests passed on Python 3.10, 3.11 and 3.13.
+
+## What is still not refused
+
+- **A generator that is kept for a while, and dropped before it begins.** [That cannot be told from sound code](limits.md#a-python-body-leaves-work-that-never-runs).
+- **A thread, a callback of another event loop such as uvloop, or work that finds the transaction by a name that it computes.** Such work gets an error when it uses the transaction.
+
+A block is also refused for any new task that has the transaction in a context variable, even one that never reads it. A needless refusal loses nothing.

@@ -5,6 +5,7 @@
 #include <list>
 
 #include "python/given_transactions.h"
+#include "python/started_work.h"
 
 namespace wharf::python {
 namespace {
@@ -26,7 +27,6 @@ std::list<Caller>& running_callers = *new std::list<Caller>;
 std::list<Caller>& spare_callers = *new std::list<Caller>;
 PyObject* loose_ends;
 PyObject* frame_attribute;
-destructor pythons_finalizer;
 
 // Greenlets may end a thread's bodies in any order.
 thread_local int bodies_on_this_thread = 0;
@@ -102,6 +102,7 @@ bool is_interrupted(PyObject* origin, Py_ssize_t mark_at) {
 
 // Tells the transactions of the bodies that made it, and any that it was given, which may be a `with` block's.
 void note_dropped(PyObject* coroutine) {
+  if (own(PyObject_GetAttr(coroutine, frame_attribute)).get() == Py_None) return;
   const Ref origin = own(PyObject_GetAttrString(coroutine, "cr_origin"));
   const Ref description = own(PyObject_Repr(coroutine));
   for (const Ref& given : transactions_given_to(coroutine))
@@ -114,19 +115,7 @@ void note_dropped(PyObject* coroutine) {
     const auto caller = std::ranges::find_if(running_callers, is_its_caller);
     if (caller != running_callers.end()) caller->serves->dropped_work = share(description.get());
   }
-}
-
-// Python has no hook for a coroutine that is dropped, so this comes before its own finalizer.
-void finalize_coroutine(PyObject* coroutine) {
-  std::array<PyObject*, 3> raised{};
-  PyErr_Fetch(raised.data(), &raised[1], &raised[2]);
-  Py_XDECREF(guarded([&] {
-    Ref frame = own(PyObject_GetAttr(coroutine, frame_attribute));
-    if (frame.get() != Py_None) note_dropped(coroutine);
-    return frame;
-  }));
-  PyErr_Restore(raised[0], raised[1], raised[2]);
-  pythons_finalizer(coroutine);
+  note_dropped_here(coroutine);
 }
 
 }  // namespace
@@ -137,8 +126,11 @@ Ref run_body(PyObject* body, Transaction& transaction, PyObject* item) {
   const Caller& caller = running.caller();
   const Ref start = own(PyList_New(0));
   const std::array<PyObject*, 3> arguments{body, lent, item};
-  Ref result =
-      own(PyObject_Vectorcall(caller.function.get(), arguments.data(), item != nullptr ? 3 : 2, nullptr));
+  begin_watch(lent);
+  PyObject* const returned =
+      PyObject_Vectorcall(caller.function.get(), arguments.data(), item != nullptr ? 3 : 2, nullptr);
+  end_watch(lent);
+  Ref result = own(returned);
   refuse_if_lazy(result.get(), body);
   if (Holder::of(lent).writer == nullptr) return result;
   if (caller.is_mark_shared())
@@ -146,6 +138,7 @@ Ref run_body(PyObject* body, Transaction& transaction, PyObject* item) {
   if (Py_REFCNT(lent) > 1) {
     own(PyObject_CallMethod(loose_ends, "refuse_generators", "OOO", lent, body, start.get()));
     refuse_queued_work(lent);
+    refuse_started_work(lent);
   }
   Holder::of(lent).refuse_dropped_work();
   return result;
@@ -171,7 +164,8 @@ void watch_for_unfinished_work() {
   const Ref callbacks = own(PyObject_GetAttrString(own(PyImport_ImportModule("gc")).get(), "callbacks"));
   own(PyObject_CallMethod(callbacks.get(), "append", "O",
                           own(PyCFunction_New(&on_collection, nullptr)).get()));
-  pythons_finalizer = std::exchange(PyCoro_Type.tp_finalize, finalize_coroutine);
+  precede_finalizer<note_dropped>(PyCoro_Type);
+  prepare_watches();
 }
 
 }  // namespace wharf::python

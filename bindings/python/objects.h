@@ -53,7 +53,8 @@ struct TransactionObject {
   Snapshot* reader = nullptr;
   Transaction* writer = nullptr;
   bool in_update = false;
-  Ref dropped_work;  // describes a coroutine that was to do part of it, and never will
+  Ref token;         // started_work.h
+  Ref dropped_work;  // describes work that was to do part of it, and never will
   // At most one of these is set.
   std::optional<Snapshot> snapshot;
   std::optional<Transaction> transaction;

@@ -3,6 +3,7 @@
 
 #include "python/bodies.h"
 #include "python/reports.h"
+#include "python/started_work.h"
 
 namespace wharf::python {
 namespace {
@@ -145,13 +146,21 @@ Ref confirm(TransactionObject& self) {
   return to_bool(self.writing().confirm());
 }
 
+Ref enter_transaction(PyObject& object) {
+  begin_watch(&object);
+  return share(&object);
+}
+
 Ref exit_transaction(PyObject& object, const Arguments& arguments) {
   TransactionObject& self = Holder::of(&object);
   const bool raised = arguments.match({"type", "value", "traceback"})[0] != Py_None;
   constexpr Py_ssize_t blocks_own_references = 2;
+  end_watch(&object);
   try {
-    if (!raised && self.writer != nullptr && Py_REFCNT(&object) > blocks_own_references)
+    if (!raised && self.writer != nullptr && Py_REFCNT(&object) > blocks_own_references) {
       refuse_queued_work(&object);
+      refuse_started_work(&object);
+    }
   } catch (const Raised&) {
     close(self);
     throw;
@@ -171,6 +180,7 @@ TransactionObject::~TransactionObject() {
 }
 
 void TransactionObject::end() noexcept {
+  if (token) PyCapsule_SetContext(token.get(), nullptr);
   if (!turn.await()) return;
   for (CursorObject* cursor : cursors) {
     cursor->cursor.reset();
@@ -243,6 +253,7 @@ void add_transaction_types(PyObject* module) {
                               "Commit an exclusive one, and return a snapshot of what it left."),
       method<confirm>("confirm", "Stop being tentative. False if others have been let in already."),
       method<close>("rollback", "End it without committing."),
+      method<enter_transaction>("__enter__"),
       method<exit_transaction>("__exit__"),
       {}};
   snapshot_type = add_type(module, "wharf.Snapshot", sizeof(Holder),

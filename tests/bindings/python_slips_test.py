@@ -16,7 +16,7 @@ import sys
 import threading
 import unittest
 import warnings
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Iterator
 
 import wharf
 from python_fixture import DatabaseTest
@@ -259,6 +259,115 @@ class Bodies(DatabaseTest):
             warnings.simplefilter("ignore", RuntimeWarning)
             asyncio.run(try_each())
         self.assertEqual(self.rows(), {b"credit": b""})
+
+    def test_work_that_would_find_the_transaction_by_a_name_is_refused(self) -> None:
+        class Slotted:
+            __slots__ = ("txn",)
+
+        class Store:
+            txn: wharf.Transaction
+
+            @property
+            def current(self) -> wharf.Transaction:
+                return self.txn
+
+        store, slotted, local = Store(), Slotted(), threading.local()
+        variable: contextvars.ContextVar[wharf.Transaction] = contextvars.ContextVar("txn")
+        space: dict[str, object] = {}
+        finders: list[Callable[[], wharf.Transaction]] = [
+            eval("lambda: txn", space),
+            lambda: store.current,
+            lambda: slotted.txn,  # type: ignore[attr-defined]
+            lambda: local.txn,
+            lambda: variable.get(),
+        ]
+        kept: list[asyncio.Task[None]] = []
+
+        def loose_ends(find: Callable[[], wharf.Transaction]) -> list[Callable[[], object]]:
+            loop = asyncio.get_running_loop()
+
+            def credit() -> None:
+                with contextlib.suppress(wharf.InvalidArgumentError):
+                    find().put(self.table, b"credit", b"")
+
+            def steps() -> Iterator[None]:
+                credit()
+                yield
+
+            async def later(fails: bool = False) -> None:
+                if fails:
+                    raise LookupError("no such account")
+                await asyncio.sleep(3600)
+                credit()
+
+            return [
+                steps,
+                later,
+                lambda: loop.call_later(3600, credit),
+                lambda: kept.append(loop.create_task(later())),
+                lambda: loop.create_task(later(fails=True)),
+                lambda: kept.append(loop.create_task(later(fails=True))),
+            ]
+
+        def body(end: Callable[[], object], txn: wharf.Transaction) -> None:
+            space["txn"] = store.txn = slotted.txn = local.txn = txn  # type: ignore[attr-defined]
+            variable.set(txn)
+            txn.put(self.table, b"debit", b"")
+            end()
+
+        async def try_each() -> None:
+            asyncio.get_running_loop().set_exception_handler(lambda *_: None)
+            for at, find in enumerate(finders):
+                for number, end in enumerate(loose_ends(find)):
+                    with self.subTest(finder=at, end=number):
+                        with self.assertRaisesRegex(TypeError, "has not finished"):
+                            self.db.update(functools.partial(body, end))
+                        with self.assertRaisesRegex(TypeError, "has not finished"), self.db.begin() as txn:
+                            body(end, txn)
+                            await asyncio.sleep(0)  # a task begins
+            # All that is still pending was started elsewhere.
+            with self.db.begin() as txn:
+                space["txn"] = store.txn = txn
+                kept.append(asyncio.create_task(asyncio.sleep(3600)))
+                txn.put(self.table, b"sound", b"")
+
+        with warnings.catch_warnings():
+            warnings.simplefilter("ignore", RuntimeWarning)
+            asyncio.run(try_each())
+        self.assertEqual(self.rows(), {b"sound": b""})
+
+    def test_work_that_is_meant_to_be_left_is_not_refused(self) -> None:
+        db, table = self.db, self.table
+
+        class Store:
+            txn: wharf.Transaction
+
+            def keys(self) -> Iterator[bytes]:
+                yield from (bytes(key) for key, _ in self.txn.scan(table))
+
+            async def fail(self) -> None:
+                self.txn.get(table, b"k")
+                raise LookupError("no such account")
+
+            async def write_later(self) -> None:
+                await asyncio.sleep(0)
+                await asyncio.sleep(0)
+                with db.begin() as self.txn:
+                    self.txn.put(table, b"later", b"")
+
+        async def main(store: Store) -> None:
+            with db.begin() as store.txn:
+                store.txn.put(table, b"k", b"")
+                next(itertools.chain(store.keys(), store.keys()))
+                for _ in itertools.chain(store.keys(), store.keys()):
+                    break
+                await asyncio.gather(store.fail(), return_exceptions=True)
+                task = asyncio.create_task(store.write_later())
+                await asyncio.sleep(0)
+            await task
+
+        asyncio.run(main(Store()))
+        self.assertEqual(self.rows(), {b"k": b"", b"later": b""})
 
     def test_a_block_may_start_work_that_only_shares_its_globals_or_an_object(self) -> None:
         program = """if True:

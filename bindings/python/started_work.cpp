@@ -1,0 +1,111 @@
+#include "python/started_work.h"
+
+namespace wharf::python {
+namespace {
+
+using Holder = Object<TransactionObject>;
+
+// These are never destroyed, since Python may have ended by then.
+PyObject* judge;
+PyObject* variable;
+PyObject* frame_attribute;
+PyObject* tasks_module;
+bool watches_tasks = false;
+
+// Null once that has ended.
+PyObject* transaction_of(PyObject* token) {
+  return static_cast<PyObject*>(PyCapsule_GetContext(token));
+}
+
+Ref tokens_here() {
+  PyObject* tokens = nullptr;
+  if (PyContextVar_Get(variable, nullptr, &tokens) != 0) throw Raised{};
+  return own(tokens != nullptr ? tokens : PyTuple_New(0));
+}
+
+// Blocks need not end in order, nor in the context in which they began. So the variable is never reset.
+void change_tokens(PyObject* added, PyObject* removed) {
+  const Ref old = tokens_here();
+  const Ref tokens = own(PyList_New(0));
+  for (Py_ssize_t at = 0; at <= PyTuple_GET_SIZE(old.get()); ++at) {
+    PyObject* const token = at < PyTuple_GET_SIZE(old.get()) ? PyTuple_GET_ITEM(old.get(), at) : added;
+    if (token == nullptr || token == removed || transaction_of(token) == nullptr) continue;
+    if (PyList_Append(tokens.get(), token) != 0) throw Raised{};
+  }
+  own(PyContextVar_Set(variable, own(PyList_AsTuple(tokens.get())).get()));
+}
+
+void note_dropped(PyObject* work, PyObject* tokens) {
+  for (Py_ssize_t at = 0; at < PyTuple_GET_SIZE(tokens); ++at) {
+    PyObject* const watched = transaction_of(PyTuple_GET_ITEM(tokens, at));
+    if (watched == nullptr) continue;
+    const Ref transaction = share(watched);
+    if (own(PyObject_CallMethod(judge, "would_be_missed", "OO", work, watched)).get() == Py_True)
+      Holder::of(watched).dropped_work = own(PyObject_Repr(work));
+  }
+}
+
+void note_generator(PyObject* generator) {
+  const Ref tokens = tokens_here();
+  if (PyTuple_GET_SIZE(tokens.get()) != 0 &&
+      own(PyObject_GetAttr(generator, frame_attribute)).get() != Py_None)
+    note_dropped(generator, tokens.get());
+}
+
+void note_task(PyObject* task) {
+  if (own(PyObject_GetAttrString(task, "_log_traceback")).get() == Py_True)
+    note_dropped(task, own(PyObject_CallMethod(judge, "tokens_of_failed", "(O)", task)).get());
+}
+
+// A program that uses no asyncio is spared its import.
+void watch_tasks() {
+  PyObject* const module = watches_tasks ? nullptr : PyDict_GetItem(PyImport_GetModuleDict(), tasks_module);
+  PyObject* const type = module != nullptr && PyModule_Check(module)
+                             ? PyDict_GetItemString(PyModule_GetDict(module), "Task")
+                             : nullptr;
+  if (type == nullptr || !PyType_Check(type)) return;
+  precede_finalizer<note_task>(*reinterpret_cast<PyTypeObject*>(type));
+  watches_tasks = true;
+}
+
+}  // namespace
+
+void begin_watch(PyObject* transaction) {
+  watch_tasks();
+  TransactionObject& self = Holder::of(transaction);
+  if (self.writer == nullptr) return;
+  if (!self.token) {
+    self.token = own(PyCapsule_New(transaction, nullptr, nullptr));
+    PyCapsule_SetContext(self.token.get(), transaction);
+  }
+  change_tokens(self.token.get(), nullptr);
+}
+
+void end_watch(PyObject* transaction) noexcept {
+  std::array<PyObject*, 3> raised{};
+  PyErr_Fetch(raised.data(), &raised[1], &raised[2]);
+  // If this fails, the token stays until the next change.
+  Py_XDECREF(guarded([&] { return change_tokens(nullptr, Holder::of(transaction).token.get()), none(); }));
+  PyErr_Restore(raised[0], raised[1], raised[2]);
+}
+
+void refuse_started_work(PyObject* transaction) {
+  PyObject* const token = Holder::of(transaction).token.get();
+  if (token == nullptr || Py_REFCNT(token) == 1) return;
+  for (const char* const check : {"refuse_pending_work", "refuse_failed_tasks"})
+    own(PyObject_CallMethod(judge, check, "OO", transaction, token));
+}
+
+void note_dropped_here(PyObject* work) {
+  note_dropped(work, tokens_here().get());
+}
+
+void prepare_watches() {
+  frame_attribute = own(PyUnicode_InternFromString("gi_frame")).release();
+  tasks_module = own(PyUnicode_InternFromString("_asyncio")).release();
+  judge = own(PyImport_ImportModule("wharf._started_work")).release();
+  variable = own(PyObject_GetAttrString(judge, "tokens")).release();
+  precede_finalizer<note_generator>(PyGen_Type);
+}
+
+}  // namespace wharf::python
