@@ -31,10 +31,16 @@ A doubtful mark still keeps a database from being created at a free name. To los
 
 ## A name that a stranger has taken
 
-Any name that a reader can work out, a stranger can work out too. To list `/var/tmp` at every open would let a stranger slow every open. So the mark keeps the random name under which it was written,
-and readers list the directory only while the usual name is taken. The stranger could hide it by deleting his file while the relay is down, so the status fails meanwhile, and the relay takes the name within a second of its being free.
+Any name that a reader can work out, a stranger can work out too. So the mark keeps the random name under which it was written, and readers must list the directory to find it.
 
-That first left out the version and epoch marks, as a tester (a model) showed with a stale read. Only the relay reads those, so it now always lists the directory if their usual name is free.
+| when to list | verdict |
+|---|---|
+| While the usual name is taken | Release 0.9.0 did so, lest a stranger slow every open. But he could do that by taking the name, and he [hid the mark](bugs/stranger-hid-a-mark.md) by giving it up |
+| When a database is created | It misses a folder that is put back |
+| At a session's first open | A newcomer may join a first opener that is being refused |
+| **At every open of a database that is in no quorum** | Chosen. One listing serves for all kinds of mark. It adds about 30 µs to an open of 350 µs where that has 30 entries, and 4 ms where it has 10,000 |
+
+Only `/var/tmp` is listed so. The directory around the database's folder may be `/tmp`, and large, and its mark matters alone only where `/var/tmp` is not shared. The relay always lists both for its version and epoch marks.
 
 ## What is left
 

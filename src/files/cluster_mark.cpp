@@ -16,6 +16,16 @@ using platform::Trust;
 
 constexpr int suffix_digits = 8;
 
+// A mark has another name only in such a directory.
+std::vector<Path> list_if_sticky(const Path& place) {
+  std::vector<Path> paths;
+  if (!platform::is_in_sticky_directory(place)) return paths;
+  unrecorded(
+      "a mark gets no other name where it could not be found",
+      [&] { paths = platform::neighbours_of(place); }, Errc::io);
+  return paths;
+}
+
 void remove_durably(const Path& path) {
   const std::optional<File> file = File::open_found(path, Access::read);
   if (!platform::remove_if_permitted(path)) fail(Errc::read_only, path, "cannot be removed");
@@ -42,16 +52,19 @@ std::optional<ClusterMark::Found> ClusterMark::look_at(const Path& path, platfor
 }
 
 std::vector<Path> ClusterMark::other_names() const {
-  std::vector<Path> paths;
-  if (!platform::is_in_sticky_directory(place_)) return paths;
-  unrecorded(
-      "a mark gets no other name where it could not be found",
-      [&] { paths = platform::neighbours_of(place_); }, Errc::io);
+  std::vector<Path> paths = list_if_sticky(place_);
   const std::string prefix = concat(place_.name(), ".");
   std::erase_if(paths, [&](const Path& path) {
     return !path.name().starts_with(prefix) || path.name().size() != prefix.size() + suffix_digits;
   });
   return paths;
+}
+
+bool ClusterMark::has_displaced_kin() const {
+  const std::string ending = concat(place_.name().substr(place_.name().rfind('-')), ".");
+  return std::ranges::any_of(list_if_sticky(place_), [&](const Path& path) {
+    return path.name().find(ending) != std::string_view::npos;
+  });
 }
 
 // A writer that died may have left two.

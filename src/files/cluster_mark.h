@@ -19,7 +19,7 @@ class ClusterMark {
     bool is_doubtful = false;  // a stranger could have written it, as release 0.8 may have allowed
   };
 
-  // When to list the directory for another name. That would cost too much at every open of every database.
+  // When to list the directory for another name. Only `always` finds a mark whose usual name a stranger has held and given up.
   enum class Search { if_name_is_taken, always };
 
   // `way` is the end of the main file's path that the mark must hold. Release 0.8 left the path out, except in /var/tmp.
@@ -35,6 +35,9 @@ class ClusterMark {
   void write(const platform::File* main, uint64_t number) const;
   void remove() const;
   void follow_rights(const platform::File& main) const;  // if it is there
+
+  // Whether any mark of the same database has another name in this directory. One listing so serves for all kinds.
+  bool has_displaced_kin() const;
 
   static constexpr const char* shared_directory = "/var/tmp/";
 

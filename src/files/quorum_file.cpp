@@ -24,17 +24,20 @@ constexpr const char* of_version = "version";
 
 // The marks outside the database's folder. The first goes by the folder's own name, so that it holds however the
 // directory around that is mounted or moved. The others are the machine's, and so outlast the database's whole volume.
-std::vector<ClusterMark> outer_marks(const Path& main, const char* kind) {
+//
+// The last is searched for under other names, unless the caller knows that it has none. The others need not be, since it stands in for them.
+std::vector<ClusterMark> outer_marks(const Path& main, const char* kind, bool may_be_displaced = true) {
   const std::filesystem::path whole = main.text();
   if (!whole.is_absolute()) return {};
   const std::filesystem::path folder = whole.parent_path();
   const bool is_for_relay = kind == of_version || kind == of_epoch;
-  const auto search = is_for_relay ? ClusterMark::Search::always : ClusterMark::Search::if_name_is_taken;
-  const auto mark_in = [&](const std::filesystem::path& directory, const std::string& way) {
+  const auto mark_in = [&](const std::filesystem::path& directory, const std::string& way, bool searches) {
+    const auto search = searches ? ClusterMark::Search::always : ClusterMark::Search::if_name_is_taken;
     return ClusterMark((directory / concat(".wharf-", kind, "-", checksum(way))).string(), main, way, search);
   };
-  return {mark_in(folder.parent_path(), folder.filename() / whole.filename()),
-          mark_in("/var/lib/wharf", whole), mark_in(ClusterMark::shared_directory, whole)};
+  return {mark_in(folder.parent_path(), folder.filename() / whole.filename(), is_for_relay),
+          mark_in("/var/lib/wharf", whole, is_for_relay),
+          mark_in(ClusterMark::shared_directory, whole, may_be_displaced)};
 }
 
 ClusterMark quorum_file_of(const Path& main) {
@@ -106,8 +109,10 @@ Path relay_directory_of(const Path& main) {
 // A relay's directory is made before `init` has changed the files, and removed after `leave` has. So it claims only a free name.
 std::optional<NameClaim> claim_on(const Path& main, const File* file) {
   if (const std::optional<uint64_t> id = id_in(quorum_file_of(main), file)) return NameClaim{true, *id};
+  const std::vector<ClusterMark> any_kind = outer_marks(main, of_quorum);
+  const bool may_be_displaced = !any_kind.empty() && any_kind.back().has_displaced_kin();
   for (const char* kind : {of_quorum, of_any_host}) {
-    for (const ClusterMark& mark : outer_marks(main, kind)) {
+    for (const ClusterMark& mark : outer_marks(main, kind, may_be_displaced)) {
       if (const std::optional<uint64_t> id = id_in(mark, file)) return NameClaim{kind == of_quorum, *id};
     }
   }
@@ -187,8 +192,7 @@ std::optional<Path> find_name_taken_from_marks(const File& main, bool by_quorum)
   const std::vector<ClusterMark> marks = outer_marks(main.path(), by_quorum ? of_quorum : of_any_host);
   std::optional<Path> taken;
   for (size_t place = 1; place < marks.size(); ++place) {
-    const std::optional<ClusterMark::Found> found = marks[place].find();
-    if (found && found->path == marks[place].place()) return std::nullopt;
+    if (marks[place].find()) return std::nullopt;
     if (platform::owner_at(marks[place].place())) taken = marks[place].place();
   }
   return taken;

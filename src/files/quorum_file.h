@@ -50,7 +50,7 @@ void remove_quorum_file(const platform::File& main);
 // Says whether it could put one in a directory of the machine's.
 bool write_outer_marks(const platform::File& main, uint64_t database_id, bool by_quorum);
 void renew_rights_of_marks(const platform::File& main);  // of every kind that is there
-// A stranger's file, if each mark in those directories has had to yield its name to one. It would hide the mark by going away.
+// A stranger's file, if one keeps this host from having any mark in those directories, as it does where they cannot be listed.
 std::optional<platform::Path> find_name_taken_from_marks(const platform::File& main, bool by_quorum);
 void remove_outer_marks(const platform::Path& main, const platform::File* file);  // with the epoch marks
 

@@ -205,10 +205,28 @@ TEST_F(UsersMarks, AStrangerWhoTakesAMarksNamesBlocksNothing) {
       write_version_marks(main_file(), version);
       EXPECT_EQ(read_version_marks(main_file()), version);
     }
-    EXPECT_EQ(find_name_taken_from_marks(main_file(), true), platform::Path(shared_mark()));
+    EXPECT_EQ(find_name_taken_from_marks(main_file(), true), std::nullopt);
     remove_quorum_file(main_file());
     EXPECT_NO_THROW(open());
   });
+}
+
+TEST_F(UsersMarks, AStrangerWhoGivesAMarksNameUpHidesNothing) {
+  for (const bool by_quorum : {true, false}) {
+    const std::string name = shared_mark(by_quorum ? "quorum" : "host");
+    plant(name, "", eve, eve, 0644);
+    as(alice, [&] { EXPECT_TRUE(write_outer_marks(main_file(), id_, by_quorum)); });
+    fs::remove(name);
+    const auto refusal = testing::ThrowsMessage<Error>(testing::HasSubstr(name + "."));
+    as(bob, [&] { EXPECT_THAT([&] { open(); }, refusal); });
+    fs::rename(path_, dir_.file("away"));
+    as(bob, [&] { EXPECT_THAT([&] { open(); }, refusal); });
+    fs::rename(dir_.file("away"), path_);
+    as(alice, [&] {
+      remove_quorum_file(main_file());
+      EXPECT_NO_THROW(open());
+    });
+  }
 }
 
 }  // namespace
