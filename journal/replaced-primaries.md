@@ -49,7 +49,7 @@ A lagging primary whose relay is dead, paused or hung as it starts hears no news
 - **It cures only a death.** A relay that is paused or hung keeps its lock. With a hung disk, a relay that was restarted never came to listen, and the readers there stayed stale.
 
 A lease would cover all three: programs stop once the relay has not run for 4 s, and a forced promotion waits 5 s for a silent host. It was not built. It turns "commits go on" into "commits go on for 4 s", puts a clock on every read and commit, and still does nothing for a partition.
-So the loss can be traded for that promise, but not cured beside it. It stays open, and a quorum has neither problem.
+So the loss can be traded for that promise, but not cured beside it. It stayed open in 0.9.0. Release 0.9.1 makes that trade, and has [the lease](primary-lease.md).
 
 ## A voter that is restored while its links live
 

@@ -272,11 +272,11 @@ std::string promote(const Target& target, bool accepts_loss) {
           "with no relay, this host cannot tell whether it has every commit; start its relay, or give "
           "--accept-loss");
     host.check_may_be_promoted(true);
-    (roll_call ? *roll_call : roll_call.emplace(roll_call_without_relay(target)))
-        .take(host, [](bool /*is_candidate*/) {});
-    return host.promote(true) +
-           " Unless a program keeps it open, it takes commits once its relay runs and each other host has "
-           "answered or is removed.";
+    const platform::Nanos asked_at =
+        (roll_call ? *roll_call : roll_call.emplace(roll_call_without_relay(target)))
+            .take(host, [](bool /*is_candidate*/) {});
+    return host.promote(true, asked_at) +
+           " It takes commits once its relay runs and each other host has answered or is removed.";
   });
 }
 

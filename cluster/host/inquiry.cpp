@@ -4,6 +4,7 @@
 #include <future>
 #include <thread>
 
+#include "host/lease.h"
 #include "net/url_host.h"
 
 namespace wharf::cluster {
@@ -11,6 +12,7 @@ namespace {
 
 constexpr Time greeting_wait_max = std::chrono::seconds(1);
 constexpr Time promotion_wait_max = std::chrono::seconds(5);  // since a host that is missed may cost a fork
+constexpr platform::Nanos asking_gap_max = lease_length / listenings_in_a_lease / 2;
 
 bool may_have_record(const EtcdOptions& etcd, const RelayOptions& options) try {
   return Etcd(etcd, options.database).find().has_value();
@@ -19,7 +21,7 @@ bool may_have_record(const EtcdOptions& etcd, const RelayOptions& options) try {
   return true;
 }
 
-enum class Purpose { find_quorum, find_twin, found_quorum, promote };
+enum class Purpose { find_quorum, find_twin, found_quorum, promote, replace };
 
 std::optional<Greeting> greet(const RelayOptions& options, const std::string& address, Purpose purpose) {
   std::signal(SIGPIPE, SIG_IGN);
@@ -33,8 +35,16 @@ std::optional<Greeting> greet(const RelayOptions& options, const std::string& ad
   std::optional<Connection> connection;
   size_t wrong_keys = 0;
   std::string failure = "it did not greet in time";
-  for (Time end = steady_now() + (purpose == Purpose::promote ? promotion_wait_max : greeting_wait_max);
-       steady_now() < end; std::this_thread::sleep_for(options.settings.tick())) {
+  std::optional<platform::Nanos> asked_at;
+  const bool promotes = purpose == Purpose::promote || purpose == Purpose::replace;
+  for (Time end = steady_now() + (promotes ? promotion_wait_max : greeting_wait_max);;
+       std::this_thread::sleep_for(options.settings.tick())) {
+    // A relay may have listened, and so extended its lease, while nobody asked.
+    const Time now = steady_now();
+    if (const std::optional<platform::Nanos> last = std::exchange(asked_at, platform::uptime());
+        purpose == Purpose::replace && (!last || *asked_at - *last > asking_gap_max))
+      end = steady_now() + Time(silence_outlasting_a_lease / platform::microsecond);
+    if (now >= end) break;
     try {
       if (connection) {
         if (auto theirs = connection->greet()) return theirs;
@@ -45,9 +55,9 @@ std::optional<Greeting> greet(const RelayOptions& options, const std::string& ad
       return Greeting{.from = options.name};
     } catch (const Refused& refused) {
       failure = refused.what();
-      if (purpose == Purpose::promote && dynamic_cast<const OtherVersion*>(&refused) != nullptr)
+      if (promotes && dynamic_cast<const OtherVersion*>(&refused) != nullptr)
         throw Refused("a host of another release is still there, at " + address + "; upgrade it first");
-      end = std::min(end, steady_now() + greeting_wait_max);
+      if (purpose != Purpose::replace) end = std::min(end, steady_now() + greeting_wait_max);
       // Commits wait meanwhile, and most hosts of a new cluster are not up yet.
       if (purpose == Purpose::found_quorum) end = std::min(end, steady_now() + options.settings.heartbeat);
       if (failure.starts_with(lacks_the_key) && ++wrong_keys >= tls.keys.size() &&
@@ -84,11 +94,13 @@ bool finds_twin(const RelayOptions& options, const std::string& address) {
 
 std::map<std::string, Greeting> greet_before_promotion(RelayOptions options,
                                                        const std::set<std::string>& addresses,
-                                                       const std::function<void()>& meanwhile) {
+                                                       const std::function<void()>& meanwhile,
+                                                       bool outlasts_a_lease) {
   options.log = [](const std::string& /*line*/) {};
   std::map<std::string, std::future<std::optional<Greeting>>> answers;
   for (const std::string& address : addresses)
-    answers[address] = std::async(std::launch::async, greet, options, address, Purpose::promote);
+    answers[address] = std::async(std::launch::async, greet, options, address,
+                                  outlasts_a_lease ? Purpose::replace : Purpose::promote);
   std::map<std::string, Greeting> greetings;
   for (auto& [address, answer] : answers) {
     while (answer.wait_for(Time()) != std::future_status::ready) meanwhile();

@@ -74,16 +74,25 @@ void LaggingHost::shut_if_in_doubt(const Answer& answer) {
 }
 
 bool LaggingHost::tend(const Status& status, Time now) {
+  const platform::Nanos uptime = platform::uptime();
+  listening_.note_turn(uptime);
+  extend_lease();
   state_.status = status;
   if (engine_.has_history()) copied_term_.reset();
   if (!engine_.has_history() && status.role == Role::standby && !status.has_parted)
     copied_term_ = status.followed_term;
   if (engine_.is_installing()) return false;
+  const bool was_open = state_.is_open;
   look();
+  if (was_open && state_.leads && !state_.is_open)
+    log_("this relay was held up for so long that the host may have been replaced, so it asks the others");
   const HostActions actions = machine_.step(state_, now);
   if (actions.step_down_for) step_down_for(*actions.step_down_for);
+  if (actions.awaits_first_round) last_round_at_ = uptime;
+  if (state_.is_open) fit_lease_to(hosts());
   if (actions.has_passed_roll_call && !state_.is_open) {
     reached("host.passes_roll_call");
+    prepare_to_open(hosts(), last_round_at_);
     engine_.open_as_primary();
     state_.is_open = true;
     log_("no other host knows of a later primary");
@@ -99,7 +108,28 @@ bool LaggingHost::tend(const Status& status, Time now) {
   return actions.has_passed_roll_call;
 }
 
+// It needs no disk. A lease that has run out stays so, since a host may have been promoted meanwhile.
+void LaggingHost::extend_lease() {
+  if (!engine_.is_open()) return;
+  const platform::Nanos end = engine_.lease_end();
+  if (end != endless_lease && listening_.since() && *listening_.since() + lease_ > end)
+    engine_.set_lease_end(*listening_.since() + lease_);
+}
+
+void LaggingHost::fit_lease_to(const HostList& list) {
+  const bool is_endless = engine_.lease_end() == endless_lease;
+  if (is_endless == machine_.could_be_replaced(list))
+    engine_.set_lease_end(is_endless ? platform::uptime() + lease_ : endless_lease);
+}
+
+// One whose lease has run out is shut first, or the new lease alone would open it.
+void LaggingHost::prepare_to_open(const HostList& list, platform::Nanos asked_at) {
+  if (!engine_.is_open()) engine_.shut_as_primary();
+  engine_.set_lease_end(machine_.could_be_replaced(list) ? asked_at + lease_ : endless_lease);
+}
+
 void LaggingHost::commit(const HostList& list) {
+  if (machine_.could_be_replaced(list)) fit_lease_to(list);
   reached("host.commits_list");
   engine_.commit_host_list(encode(list, engine_.host_list_bytes_max()));
   note_own_change(list);
@@ -151,6 +181,7 @@ void LaggingHost::admit(const Name& standby) try {
 void LaggingHost::found() {
   const HostList list{
       .term = std::max(engine_.last().term + 1, term_by_clock()), .changes = 1, .past = {}, .hosts = {}};
+  engine_.set_lease_end(endless_lease);
   engine_.found(list.term, encode(list, engine_.host_list_bytes_max()));
   look();
   note_version(list.version());
@@ -170,7 +201,7 @@ void LaggingHost::check_may_leave() {
 }
 
 // A standby records its promotion first, or files that were put back would deny it. A shut primary could free no room for that.
-std::string LaggingHost::promote(bool accepts_loss) {
+std::string LaggingHost::promote(bool accepts_loss, platform::Nanos asked_at) {
   check_may_be_promoted(accepts_loss);
   const HostList list = machine_.promote(state_, term_by_clock(), accepts_loss);
   const std::string bytes = encode(list, engine_.host_list_bytes_max());
@@ -179,6 +210,7 @@ std::string LaggingHost::promote(bool accepts_loss) {
   try {
     if (!state_.leads) note_version(list.version());
     reached("host.promotes");
+    prepare_to_open(list, std::max(asked_at, listening_.since().value_or(asked_at)));
     text = engine_.promote(list.term, bytes);
   } catch (const std::runtime_error&) {
     has_failed_promotion_ = was_sure && !engine_.confirms_alone() && engine_.last().term < list.term;

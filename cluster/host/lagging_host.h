@@ -3,6 +3,7 @@
 // waits for no disk is to shut a primary.
 #pragma once
 
+#include "host/lease.h"
 #include "host/real_engine.h"
 #include "host/record_file.h"
 #include "protocol/host_machine.h"
@@ -12,8 +13,9 @@ namespace wharf::cluster {
 // Everything here throws Refused or Error, and any text is for the operator. `status` is that of the host's FixedNode.
 class LaggingHost final : public RollCallHost {
  public:
-  LaggingHost(RealEngine& engine, RecordFile& record, HostOptions options, CopyServer::Log log)
-      : engine_(engine), record_(record), machine_(std::move(options)), log_(std::move(log)) {}
+  LaggingHost(RealEngine& engine, RecordFile& record, HostOptions options, CopyServer::Log log,
+              platform::Nanos lease = lease_length)
+      : engine_(engine), record_(record), machine_(std::move(options)), log_(std::move(log)), lease_(lease) {}
 
   Standing standing() const override;
   std::vector<std::string> addresses_to_ask(Time now) override {
@@ -40,7 +42,8 @@ class LaggingHost final : public RollCallHost {
 
   void found();                                   // a new cluster, with an empty list
   void check_may_be_promoted(bool accepts_loss);  // as far as this host alone can tell
-  std::string promote(bool accepts_loss);         // after a roll call that has left no objection
+  // After a roll call that has left no objection, and whose last round began at that uptime.
+  std::string promote(bool accepts_loss, platform::Nanos asked_at);
   void check_may_leave();
   // The successor may be empty. The protocol goes on leading until RealEngine::stop_leading, to send the last commits.
   std::string demote(const Name& successor);
@@ -55,6 +58,9 @@ class LaggingHost final : public RollCallHost {
   void look();
   bool is_suspended() const;
   void shut_if_in_doubt(const Answer& answer);
+  void extend_lease();
+  void fit_lease_to(const HostList& list);
+  void prepare_to_open(const HostList& list, platform::Nanos asked_at);
   void commit(const HostList& list);
   void note_own_change(const HostList& list);
   void note_version(uint64_t version);
@@ -65,6 +71,9 @@ class LaggingHost final : public RollCallHost {
   RecordFile& record_;
   HostMachine machine_;
   CopyServer::Log log_;
+  const platform::Nanos lease_;
+  Listening listening_{lease_};
+  platform::Nanos last_round_at_ = 0;  // no later than the start of the roll call's
   HostState state_;
   // Of the open primary that this relay has followed since it last had a history, and so since it could have been promoted.
   std::optional<uint64_t> copied_term_;

@@ -14,13 +14,14 @@ constexpr Time forced_patience = std::chrono::seconds(1);
 PromotionRollCall::PromotionRollCall(RelayOptions own, std::set<std::string> addresses, bool accepts_loss,
                                      std::function<void()> meanwhile)
     : own_(std::move(own)),
-      addresses_(std::move(addresses)),
+      all_addresses_(std::move(addresses)),
       accepts_loss_(accepts_loss),
       meanwhile_(std::move(meanwhile)) {}
 
 std::vector<Answer> PromotionRollCall::ask() {
   const Time asked_at = steady_now();
-  const std::map<std::string, Greeting> greetings = greet_before_promotion(own_, addresses_, meanwhile_);
+  const std::map<std::string, Greeting> greetings =
+      greet_before_promotion(own_, addresses_, meanwhile_, accepts_loss_);
   answered_.clear();
   std::vector<Answer> answers;
   for (const auto& [address, theirs] : greetings) {
@@ -32,20 +33,23 @@ std::vector<Answer> PromotionRollCall::ask() {
   return answers;
 }
 
-void PromotionRollCall::take(LaggingHost& host, const std::function<void(bool)>& show_as_candidate) {
+platform::Nanos PromotionRollCall::take(LaggingHost& host,
+                                        const std::function<void(bool)>& show_as_candidate) {
   std::optional<Time> deadline;
   if (!accepts_loss_) deadline = steady_now() + planned_patience;
   bool is_shown = true;
-  for (int clean_rounds = 0; clean_rounds < 2;) {
+  for (int clean_rounds = 0;;) {
     show_as_candidate(is_shown);
+    const platform::Nanos asked_at = platform::uptime();
     const Time since = steady_now();
     const std::vector<Answer> answers = ask();
     for (const Answer& answer : answers) host.hear(answer);
     host.check_may_be_promoted(accepts_loss_);
     const std::string objection = host.objection(accepts_loss_, since);
     if (objection.empty()) {
-      addresses_ = answered_;
-      if (std::exchange(is_shown, true)) ++clean_rounds;
+      // While this host stood back, a primary that had been silent could have passed its own roll call.
+      addresses_ = is_shown ? answered_ : all_addresses_;
+      if (std::exchange(is_shown, true) && ++clean_rounds == 2) return asked_at;
       continue;
     }
     clean_rounds = 0;

@@ -13,16 +13,17 @@ class PromotionRollCall {
   PromotionRollCall(RelayOptions own, std::set<std::string> addresses, bool accepts_loss,
                     std::function<void()> meanwhile);
 
-  // Greets all at once. An address whose silence is excused is not asked again.
+  // Greets all at once. A silence that is excused must outlast a primary's lease, and that address is then not asked again.
   std::vector<Answer> ask();
   // Returns once two rounds in a row have left no objection, since a host may be promoted after its answer, while another is awaited.
   // Both come after `show_as_candidate(true)`, so of two hosts that ask each other at once, one at least sees the other. The caller
-  // takes that back once the promotion shows, or has failed.
-  void take(LaggingHost& host, const std::function<void(bool)>& show_as_candidate);
+  // takes that back once the promotion shows, or has failed. Gives the uptime at which the last round began.
+  platform::Nanos take(LaggingHost& host, const std::function<void(bool)>& show_as_candidate);
 
  private:
   RelayOptions own_;
-  std::set<std::string> addresses_;
+  const std::set<std::string> all_addresses_;
+  std::set<std::string> addresses_ = all_addresses_;
   std::set<std::string> answered_;  // in the last round
   bool accepts_loss_;
   std::function<void()> meanwhile_;

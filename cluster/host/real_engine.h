@@ -77,6 +77,8 @@ class RealEngine final : public Engine {
   bool confirms_alone() const { return replica_ && replica_->confirms_alone(); }
   bool is_open() const { return replica_ && replica_->is_opened_as_primary(); }
   void open_as_primary() { replica_.value().open_as_primary(); }
+  platform::Nanos lease_end() const { return replica_.value().lease_end(); }
+  void set_lease_end(platform::Nanos uptime) { replica_.value().set_lease_end(uptime); }
   // These three use only memory. After the last, this host has no link with a primary of an earlier term.
   void shut_as_primary() { replica_.value().shut_as_primary(); }
   uint64_t term() const { return replica_.value().term(); }

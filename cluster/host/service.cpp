@@ -458,15 +458,17 @@ void Service::check_hears_no_primary() const {
                 "is still there; run `wharf cluster demote` on it first");
 }
 
-void Service::take_roll_call(bool accepts_loss) {
+platform::Nanos Service::take_roll_call(bool accepts_loss) {
   if (accepts_loss && !lagging_.is_successor()) check_hears_no_primary();
   lagging_.check_may_be_promoted(accepts_loss);
-  PromotionRollCall(relay_.options(), lagging_.other_addresses(), accepts_loss, [this] {
-    relay_.turn();
-    tend_lagging(steady_now());
-  }).take(lagging_, [this](bool is_candidate) { relay_.show_as_candidate(is_candidate); });
+  const platform::Nanos asked_at =
+      PromotionRollCall(relay_.options(), lagging_.other_addresses(), accepts_loss, [this] {
+        relay_.turn();
+        tend_lagging(steady_now());
+      }).take(lagging_, [this](bool is_candidate) { relay_.show_as_candidate(is_candidate); });
   if (enrolment_) throw Refused("this host has joined a quorum meanwhile; see `wharf cluster status`");
   if (!lagging_.is_successor()) check_hears_no_primary();
+  return asked_at;
 }
 
 std::string Service::promote(bool accepts_loss) {
@@ -474,13 +476,13 @@ std::string Service::promote(bool accepts_loss) {
   if (founder_ && !accepts_loss)
     throw Refused("this would found a quorum without the other hosts; give --accept-loss");
   const ScopeExit stand_back([this]() noexcept { relay_.show_as_candidate(false); });
-  take_roll_call(accepts_loss);
+  const platform::Nanos asked_at = take_roll_call(accepts_loss);
   if (founder_) {
     founder_->force(lagging_.known_term());
     put_up_with([&] { take_up_etcd({}, engine_.database_id()); });  // or else once it finds the record
     return "This host has founded the quorum, and takes commits once a second host has joined.";
   }
-  std::string text = lagging_.promote(accepts_loss);
+  std::string text = lagging_.promote(accepts_loss, asked_at);
   try {
     relay_.ring();
     relay_.turn();

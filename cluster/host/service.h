@@ -53,7 +53,7 @@ class Service {
   void check_forwarding() const;
   std::string promote(bool accepts_loss);
   void check_hears_no_primary() const;
-  void take_roll_call(bool accepts_loss);
+  platform::Nanos take_roll_call(bool accepts_loss);  // as PromotionRollCall::take
   std::string demote(const Name& successor);
   void put_up_with(const std::function<void()>& work);
 

@@ -119,6 +119,7 @@ HostActions HostMachine::step(const HostState& state, Time now) {
   if (!state.leads) return actions;
   if (const Answer* rival = later_primary(state, list))
     return {.step_down_for = *rival, .list = {}, .list_version = {}};
+  actions.awaits_first_round = !all_answered_at_;
   actions.has_passed_roll_call = passes_roll_call(state, list, now);
   if (actions.has_passed_roll_call) called_term_ = state.last.term;
   if (!state.is_open) return actions;
@@ -309,6 +310,12 @@ std::optional<HostList> HostMachine::admit(const HostState& state, const Name& s
     listed = address;
   list = brought_up_to_date(state, std::move(list));
   return list == state.list ? std::nullopt : std::optional(changed(std::move(list)));
+}
+
+bool HostMachine::could_be_replaced(const HostList& list) const {
+  return !list.is_stored() || std::ranges::any_of(list.hosts, [&](const ListedHost& host) {
+    return !host.is_lost() && host.state != State::primary && host.name != options_.name;
+  });
 }
 
 bool HostMachine::is_successor(const HostState& state) const {

@@ -6,6 +6,7 @@
 // 3. It opens after a *roll call*: every host in the list and in --join has answered that it knows no later primary, or is lost.
 // 4. News of a later term shuts a primary in memory, and it then steps down. A standby leaves that primary. Both pass the news on.
 // 5. A promotion takes a roll call too. The operator may excuse a host's silence, but never a sign of a live primary.
+// 6. A primary whose relay has not listened for a while is shut, and an excused silence lasts longer than that (host/lease.h).
 //
 // So a primary that opens has not been replaced, unless that happened after its roll call, or on a host that was called lost.
 #pragma once
@@ -39,8 +40,9 @@ struct HostState {
 // In the order in which they are to be carried out.
 struct HostActions {
   std::optional<Answer> step_down_for;
-  bool has_passed_roll_call = false;     // so the run opens, and a quorum may be founded
-  std::optional<HostList> list;          // to commit
+  bool awaits_first_round = false;    // of a roll call, so every answer that passes it is yet to be asked for
+  bool has_passed_roll_call = false;  // so the run opens, and a quorum may be founded
+  std::optional<HostList> list;       // to commit
   std::optional<uint64_t> list_version;  // to record and mark
 };
 
@@ -81,6 +83,7 @@ class HostMachine {
   HostList remove(const HostState& state, const std::string& name_or_address) const;
   HostRecord remove_later(const HostState& state, const std::string& name_or_address) const;
 
+  bool could_be_replaced(const HostList& list) const;  // since that names another host
   bool is_successor(const HostState& state) const;
   bool knows_of(const HostState& state, const std::string& name_or_address) const;
 

@@ -33,6 +33,11 @@ void WriteGate::await_open(Tenure began_in, const Deadline& deadline) const {
   for (platform::Nanos began = platform::now();;) {
     const uint32_t signal = bell.signal();
     if (admits(began_in)) return;
+    if (!awaits_relay(region_) && tenure() == began_in) {  // it was shut, or its lease ran out, just now
+      await_roll_call(deadline);
+      began = platform::now();
+      continue;
+    }
     const uint64_t gate = node_.gate.load();
     if (gate == began_in * states + held) {
       deadline.check(region_.path(), "a second host to join the quorum, which `wharf cluster status` shows");
@@ -87,9 +92,10 @@ void WriteGate::allow() const {
   set(tenure(), open);
 }
 
-// Its last caller may have died before the fence.
+// Its last caller may have died before the fence. A lease that has run out does not stop a committer that had looked before.
 void WriteGate::ban() const {
-  if (!is_open() && node_.gate.load() % states != held) return fence_committers(region_);
+  const bool was_opened = is_open() || (!awaits_relay(region_) && is_opened(region_, Opened::as_primary));
+  if (!was_opened && node_.gate.load() % states != held) return fence_committers(region_);
   node_.banned_at.set(platform::now());
   set(tenure(), banned);
 }

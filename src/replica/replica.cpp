@@ -56,7 +56,7 @@ struct Replica::Parts {
   bool is_copying() const { return node_settings(region).has(NodeSettings::copying); }
   void flush_later() { handle.outcomes().flush_later(handle.ordered()); }
   void open(Opened how) {
-    if (!is_fallback) lock.take(how);
+    if (!is_fallback) lock.take(how, how == Opened::as_primary ? node.lease_end.load() : endless_lease);
     if (is_opened(region, how)) return;
     reached("replica.opens_session");
     const auto flag = static_cast<uint32_t>(how);
@@ -373,6 +373,15 @@ void Replica::open_as_primary() {
   parts_->open(Opened::as_primary);
 }
 
+platform::Nanos Replica::lease_end() const {
+  return parts_->node.lease_end.load();
+}
+
+void Replica::set_lease_end(platform::Nanos uptime) {
+  parts_->node.lease_end.store(uptime);
+  if (is_opened(parts_->region, Opened::as_primary)) open_as_primary();  // which moves the onlookers' lock
+}
+
 // The ban comes first, since a gate that was never open would not end its tenure when the node follows another.
 void Replica::shut_as_primary() {
   Parts& parts = *parts_;
@@ -391,7 +400,7 @@ uint64_t Replica::term() const {
 }
 
 bool Replica::is_opened_as_primary() const {
-  return is_opened(parts_->region, Opened::as_primary);
+  return wharf::is_opened_as_primary(parts_->region);
 }
 
 void Replica::join_quorum() {

@@ -118,7 +118,10 @@ class Replica {
   NodeMode mode() const;
   // Opens a lagging primary's session, and lets onlookers read while this object lasts. A promotion does the same.
   void open_as_primary();
-  // Takes that back. It touches no disk and waits for nothing. Once it has returned, no worker of such a primary orders a commit or
+  // The uptime until which that counts, or `endless_lease`. Set it first.
+  platform::Nanos lease_end() const;
+  void set_lease_end(platform::Nanos uptime);
+  // Takes the opening back. It touches no disk and waits for nothing. Once it has returned, no worker of such a primary orders a commit or
   // begins a fresh read, wherever it was paused.
   void shut_as_primary();
   uint64_t term() const;              // that of the last record, from memory

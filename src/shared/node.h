@@ -34,6 +34,7 @@ struct NodeSettings {
   bool has(uint32_t any_of) const { return (flags & any_of) != 0; }
   bool is_known() const { return has(is_node) && !has(~(2 * has_left - 1 + of_one_record)); }
   bool is_member() const { return has(is_node) && !has(has_left); }
+  bool awaits_relay() const { return is_member() && !has(confirms_alone); }
   bool stays_node() const { return is_member() || keep_kib != 0; }
   bool is_rewriting() const { return has(undoing | copying); }
 };
@@ -44,7 +45,7 @@ enum class NodeMode : uint8_t {
   archived,  // a node only so that its log is kept. Its history, tickets and backups are a lone database's
   former_member,  // the same, but with a cluster's history
   // A member's session starts *shut*, since the cluster may have gone on without it, and only its relay opens it.
-  shut_primary,  // it confirms alone, but gives only local reads until the roll call is over
+  shut_primary,  // it confirms alone, but gives only local reads until a roll call is over
   lagging_primary,
   lagging_standby,     // it never claims to be current, so it needs no opening
   shut_quorum_member,  // an earlier session may have shown more, so even local reads wait for a first round
@@ -67,26 +68,38 @@ inline bool is_opened(const Region& region, Opened how) {
   return (region->node.opened.load() & static_cast<uint32_t>(how)) != 0;
 }
 
+// A lagging primary's *lease* is how long its session stays open without its relay (cluster/host/lease.h).
+inline constexpr platform::Nanos endless_lease = 0;
+
+inline bool is_opened_as_primary(const Region& region) {
+  if (!is_opened(region, Opened::as_primary)) return false;
+  const platform::Nanos end = region->node.lease_end.load();
+  return end == endless_lease || platform::uptime() < end;
+}
+
 inline NodeMode node_mode(const Region& region) {
   if (!is_node(region)) return NodeMode::lone;
   const NodeSettings settings = node_settings(region);
   if (!settings.is_member())
     return region->node.term.load().value == 0 ? NodeMode::archived : NodeMode::former_member;
   if (settings.has(NodeSettings::confirms_alone))
-    return is_opened(region, Opened::as_primary) ? NodeMode::lagging_primary : NodeMode::shut_primary;
+    return is_opened_as_primary(region) ? NodeMode::lagging_primary : NodeMode::shut_primary;
   if (!settings.has(NodeSettings::by_quorum)) return NodeMode::lagging_standby;
   return is_opened(region, Opened::in_quorum) ? NodeMode::quorum_member : NodeMode::shut_quorum_member;
 }
 
-// Three ranges of modes. With the first, the history is a cluster's. With the second, only a relay's word confirms a commit.
+// Three ranges of modes, which take no look at the clock. From `former_member` on, the history is a cluster's. From `lagging_standby` on,
+// only a relay's word confirms a commit.
 inline bool is_of_cluster(const Region& region) {
-  return node_mode(region) >= NodeMode::former_member;
+  return is_node(region) && (node_settings(region).is_member() || region->node.term.load().value != 0);
 }
 inline bool awaits_relay(const Region& region) {
-  return node_mode(region) >= NodeMode::lagging_standby;
+  return is_node(region) && node_settings(region).awaits_relay();
 }
 inline bool is_in_quorum(const Region& region) {
-  return node_mode(region) >= NodeMode::shut_quorum_member;
+  if (!is_node(region)) return false;
+  const NodeSettings settings = node_settings(region);
+  return settings.awaits_relay() && settings.has(NodeSettings::by_quorum);
 }
 
 // Whether a rewrite has taken back the state at that position, or was half done there.

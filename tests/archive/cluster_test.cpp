@@ -2,6 +2,7 @@
 #include "api/state.h"
 #include "fixture.h"
 #include "net/sockets.h"
+#include "support/roll_call.h"
 
 namespace wharf::archive::test {
 namespace {
@@ -75,12 +76,14 @@ TEST_F(ClusterArchive, TakesTheLatestCommitFromThePrimaryThatAnOldOneGaveWayTo) 
   await_archived();
   a_.stop();
   b_.stop();
+  keep_lease(database());
   const State given_up = write();
   Database program = a_.open();  // so that host has no cause to doubt its place
   database_.reset();
   path_ = b_.path();
   (void)database();  // so that the promotion's session lasts
   b_.expect_command({"promote", "--accept-loss"}, 0, "is the primary now");
+  keep_lease(database());
   const State newest = write();
   take_base();
   expect_command({"archive", "base", a_.path(), place_}, 0);

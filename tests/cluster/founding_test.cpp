@@ -3,6 +3,7 @@
 
 #include "host/glance.h"
 #include "refusals.h"
+#include "support/roll_call.h"
 #include "three_hosts.h"
 
 namespace wharf::cluster::test {
@@ -31,6 +32,7 @@ class Founding : public ThreeHosts {
     stop_all();
     Database program = b_.open();
     b_.expect_command({"promote", "--accept-loss"}, 0, "");
+    keep_lease(program);
     program.table("second");
   }
   static bool commits(const Site& host) {
@@ -88,6 +90,7 @@ TEST_F(Founding, AProgramRunsOnWhileItsPrimaryHoldsTheWriters) {
   });
   await("the program to run", [&] { return file_text(log) == "runs\n"; });
   stop_all();
+  keep_lease(a_.open());
   start_with_etcd(a_);
   a_.await_status(1, "it waits for");
   std::this_thread::sleep_for(std::chrono::milliseconds(1300));  // a ban ends it after a second
@@ -138,6 +141,7 @@ TEST_F(Founding, ALaterPrimaryLeavesAQuorumAloneThatHasShrunkToOneVoter) {
 TEST_F(Founding, APrimaryThatWaitsSendsItsCommitsAndIsHeard) {
   Database program = a_.open();
   stop_all();
+  keep_lease(program);
   program.table("second");
   start_with_etcd(a_);
   start(b_, {"--etcd", url(), "--failover-after", "3600"});
@@ -184,6 +188,7 @@ TEST_F(Founding, RelaysThatAreStartedWithoutEtcdAgainGoOnAsBefore) {
   EXPECT_TRUE(b_.open().snapshot().find_table("second"));
   const Database program = a_.open();
   a_.kill();
+  keep_lease(program);
   a_.open().table("third");
 }
 
@@ -196,6 +201,7 @@ TEST_F(Founding, AStandbyWhoseEtcdHasNoQuorumStopsNoCommitAndGoesOnFollowing) {
   EXPECT_TRUE(b_.open().snapshot().find_table("second"));
   const Database program = a_.open();
   a_.stop();
+  keep_lease(program);
   a_.open().table("third");
 }
 
@@ -218,6 +224,7 @@ TEST_F(Founding, AStandbyThatWasGivenEtcdIsPromotedIntoAQuorum) {
 TEST_F(Founding, APromotionFallbackSendersThePrimaryTheWaitForALostHost) {
   Database program = a_.open();
   stop_all();
+  keep_lease(program);
   program.table("second");
   program.close();
   for (Site* host : {&a_, &b_}) start_with_etcd(*host);

@@ -9,6 +9,7 @@
 #include "refusals.h"
 #include "support/error_of.h"
 #include "support/handle_of.h"
+#include "support/roll_call.h"
 #include "three_hosts.h"
 
 namespace wharf::cluster::test {
@@ -88,7 +89,7 @@ TEST_F(NewsOfASuccessor, EndsTheWorkThatBeganBeforeItThoughTheHostIsPromotedAgai
   host().hear({.from = "b", .standing = {.term = term_ + 1}});
   tend(now_);
   engine().append({});
-  host().promote(true);
+  host().promote(true, platform::uptime());
   EXPECT_EQ(error_of([&] { early.commit(); }), Errc::not_primary);
 }
 
@@ -114,6 +115,77 @@ TEST_F(NewsOfASuccessor, APrimaryReleasesNoReaderWhileItSendsItsLastCommits) {
   EXPECT_TRUE(engine().allows_writes());
   EXPECT_TRUE(engine().keeps_links(term_));
   EXPECT_TRUE(engine().may_be_replaced());
+}
+
+// The same, with a lease that a test can outwait, and a standby that only the list knows of.
+class Lease : public NewsOfASuccessor {
+ protected:
+  static constexpr platform::Nanos length = 1500 * platform::millisecond;
+
+  Lease() {
+    host_.emplace(
+        *engine_, *record_, HostOptions{"a", "a:1", {}, {}}, [](const std::string& /*line*/) {}, length);
+    tend(now_);
+  }
+
+  void hear_standby() {
+    host().hear(
+        {.from = "b", .address = "b:1", .standing = {.is_sure = true, .term = term_}, .asked_at = now_});
+  }
+  void admit_standby() {
+    hear_standby();
+    host().admit("b");
+  }
+  void listen_for(platform::Nanos span) {
+    for (const platform::Nanos end = platform::uptime() + span; platform::uptime() < end; tend(now_ += 1min))
+      platform::sleep_for(platform::millisecond);
+  }
+};
+
+TEST_F(Lease, IsEndlessWhileNoOtherHostIsListed) {
+  platform::sleep_for(length);
+  EXPECT_EQ(error_of_a_write(a_), std::nullopt);
+  admit_standby();
+  EXPECT_NE(engine().lease_end(), endless_lease);
+  host().remove("b");
+  host().promote(true, platform::uptime());
+  EXPECT_EQ(engine().lease_end(), endless_lease);
+}
+
+TEST_F(Lease, ThatHasRunOutShutsProgramsAndOnlookersUntilARollCall) {
+  admit_standby();
+  platform::sleep_for(length);
+  expect_shut();
+  listen_for(length / 2);
+  expect_shut();
+  await("a roll call", [&] {
+    hear_standby();
+    tend(now_);
+    return !error_of_a_write(a_) &&
+           RelayLock::is_held(handle_of(program_).files().main(), Opened::as_primary);
+  });
+}
+
+TEST_F(Lease, ThatHasRunOutEndsTheWorkThatBeganBeforeItOnceTheHostHasFollowedAnother) {
+  Transaction early = program_.begin();
+  early.put(early.create_table("early"), "k", "v");
+  admit_standby();
+  platform::sleep_for(length);
+  host().hear({.from = "b", .standing = {.term = term_ + 1}});
+  tend(now_);
+  engine().append({});
+  host().promote(true, platform::uptime());
+  EXPECT_EQ(error_of([&] { early.commit(); }), Errc::not_primary);
+}
+
+TEST(Listening, CountsOnlyFromBeforeSeveralTurns) {
+  Listening listening(1000);
+  for (const platform::Nanos now : {50, 10'000, 20'000, 30'000, 40'000}) listening.note_turn(now);
+  EXPECT_EQ(listening.since(), std::nullopt);
+  listening.note_turn(50'000);
+  EXPECT_EQ(listening.since(), 50);
+  for (platform::Nanos now = 50'001; now <= 50'100; ++now) listening.note_turn(now);
+  EXPECT_EQ(listening.since(), 50'000);
 }
 
 class Promotion : public testing::Test {
@@ -173,6 +245,32 @@ TEST_F(Promotion, AStandbyThatIsToldOfOneLeavesItsPrimaryAndTellsThat) {
   EXPECT_EQ(error_of_a_write(a_), Errc::not_primary);
 }
 
+TEST_F(Promotion, FindsThePrimaryShutIfItsRelayIsDead) {
+  a_.kill();
+  force(b_);
+  EXPECT_EQ(error_of_a_write(a_), Errc::busy);
+  EXPECT_EQ(error_of_a_read(a_), Errc::busy);
+}
+
+TEST_F(Promotion, FindsThePrimaryShutIfItsRelayIsPausedAndItStaysSoIfItWakesAlone) {
+  a_.signal(SIGSTOP);
+  force(b_);
+  EXPECT_EQ(error_of_a_write(a_), Errc::busy);
+  EXPECT_FALSE(RelayLock::is_held(handle_of(program_).files().main(), Opened::as_primary));
+  for (Site* host : {&b_, &c_}) host->kill();
+  a_.signal(SIGCONT);
+  a_.await_status(1, "may have been replaced");
+  std::this_thread::sleep_for(1s);  // in which it has listened
+  EXPECT_EQ(error_of_a_write(a_), Errc::busy);
+  EXPECT_EQ(error_of_a_read(a_), Errc::busy);
+}
+
+TEST_F(Promotion, APrimaryWhoseRelayRunsOutlastsItsLeaseWithNoStandby) {
+  for (Site* host : {&b_, &c_}) host->kill();
+  platform::sleep_for(silence_outlasting_a_lease);
+  EXPECT_EQ(error_of([&] { program_.table("later"); }), std::nullopt);
+}
+
 TEST_F(Promotion, APlannedOneNeedsEveryHostsAnswer) {
   await("a demotion", [&] { return a_.command({"demote", "--to", "b"}).status == 0; });
   for (Site* host : {&a_, &b_}) host->kill();
@@ -187,6 +285,7 @@ TEST_F(Promotion, APlannedOneNeedsEveryHostsAnswer) {
 
 TEST_F(Promotion, IsRefusedOnAHostThatHasPartedFromALivePrimary) {
   for (Site* host : {&a_, &b_, &c_}) host->kill();
+  keep_lease(program_);
   program_.table("only on a");
   force(b_);
   b_.expect_command({"remove", "a"}, 0, "");
@@ -259,6 +358,7 @@ TEST_F(Promotion, APrimaryThatItMayHaveReplacedLeavesOnlyOnceTheOthersAreRemoved
 
 TEST_F(Promotion, APrimaryThatItHasReplacedCallsNoneOfItsSuccessorsCommitsLost) {
   a_.stop();
+  keep_lease(program_);
   const wharf::Point old = program_.snapshot().point();
   program_.close();
   force(b_);
@@ -276,11 +376,13 @@ TEST_F(Promotion, APrimaryThatItHasReplacedCallsNoneOfItsSuccessorsCommitsLost) 
 
 TEST_F(Promotion, AHostThatHasPartedCallsNoneOfItsSuccessorsCommitsLost) {
   for (Site* host : {&a_, &b_, &c_}) host->kill();
+  keep_lease(program_);
   for (int row = 0; row < 20; ++row) program_.table("only on a " + std::to_string(row));
   const wharf::Point lost = program_.snapshot().point();
   a_.expect_command({"demote"}, 0, "is a standby now");
   Database heir = b_.open();
   force(b_);
+  keep_lease(heir);
   const wharf::Point live = heir.snapshot().point();
   ASSERT_LT(live.number, lost.number);
   Database parted = Database::open(a_.path(), {.timeout = 100ms});

@@ -17,6 +17,7 @@
 #include "support/error_of.h"
 #include "support/failing_writes.h"
 #include "support/handle_of.h"
+#include "support/roll_call.h"
 #include "wharf/operations.h"
 
 namespace wharf::cluster::test {
@@ -120,6 +121,7 @@ TEST_F(Standbys, ShowOnlyThePrimarysStatesInOrderWhileRelaysAreKilledAndPaused) 
     Site& victim = *random.pick({&a_, &b_, &c_});
     const bool pauses = random.one_in(2);
     pauses ? victim.signal(SIGSTOP) : victim.kill();
+    if (&victim == &a_) keep_lease(primary_);
     workload_.write(primary_, static_cast<int>(random.scaled(1, 40)));
     pauses ? victim.signal(SIGCONT) : victim.start();
     for (int look = 0; look < 10; ++look) {
@@ -159,6 +161,7 @@ TEST_F(Standbys, OneBehindTheKeptLogIsCopiedAgainUnderItsReaders) {
   const size_t state = workload_.state_of(held);
   for (Site* host : {&a_, &b_})
     host->kill();  // since the primary's relay may still hold the log for the first copy
+  keep_lease(primary_);
   pass_resets(primary_, 20);
   for (Site* host : {&a_, &b_}) host->start();
   b_.await_log(copied, 2);
@@ -175,6 +178,7 @@ TEST_F(Standbys, AnInstallationThatWasCutShortIsFinishedFromItsSpoolOrElseByAnot
   start_and_await({&b_});
   for (const bool keeps_spool : {true, false}) {
     for (Site* host : {&a_, &b_}) host->kill();
+    keep_lease(primary_);
     workload_.write(primary_, 20);
     {
       Database standby = b_.open();
@@ -216,6 +220,7 @@ TEST_F(Standbys, AFirstCopyGoesOnAfterBothRelaysAreKilled) {
     await("a part to be noted", [&] { return fs::exists(b_.state_dir() + "/progress"); });
     b_.await_status(1, "copying");
     for (Site* host : {&a_, &b_}) host->kill();
+    keep_lease(primary_);
     workload_.write(primary_, 5);
   }
   EXPECT_FALSE(fs::exists(b_.path()));
@@ -373,6 +378,7 @@ TEST_F(Standbys, ADamagedPageIsReportedAndThenMendedFromThePrimary) {
   workload_.write(primary_);
   start_and_await({&b_});
   for (Site* host : {&a_, &b_}) host->stop();
+  keep_lease(primary_);
   {
     std::fstream file(b_.path());
     const std::string bytes(std::istreambuf_iterator<char>(file), {});
@@ -394,10 +400,12 @@ TEST_F(Standbys, AHistoryThatHasPartedIsRefusedAndKept) {
   start_and_await({&b_});
   b_.kill();
   a_.kill();
+  keep_lease(primary_);
   Workload lost(2);
   lost.write(primary_, 3);
   Database heir = b_.open();
   b_.expect_command({"promote", "--accept-loss"}, 0, "is the primary now");
+  keep_lease(heir);
   b_.start();
   // At first the old primary is ahead, then within the kept log, and then behind it.
   for (const int resets : {0, 1, 30}) {
@@ -481,7 +489,7 @@ TEST_F(ReturningPrimary, GoesOnOnceEveryStandbyAnswersAndThenNeedsNone) {
   primary_ = a_.open();
   for (Site* host : {&a_, &b_, &c_}) host->start();
   workload_.write(primary_, 3);
-  for (Site* host : {&a_, &b_, &c_}) host->kill();
+  for (Site* host : {&b_, &c_}) host->kill();
   EXPECT_EQ(error_of_a_write(a_), std::nullopt);
 }
 
@@ -950,6 +958,7 @@ TEST_F(Standbys, TheKeptLogGivesWayToACopy) {
   overwrite('a', 't');
   await_same_rows();
   a_.stop();
+  keep_lease(primary_);
   b_.open().checkpoint();
   b_.signal(SIGSTOP);
   keep_little_log();

@@ -337,15 +337,6 @@ def primary_of(made, well_with=None):
     return None
 
 
-def judge_replaced(host):
-    """Ends the script with the verdict on a lagging primary that has been replaced."""
-    read = command("get", host.db, "t", "k", "--timeout", 1)
-    put = command("put", host.db, "t", "k", "stray", "--timeout", 1)
-    if read[0] == 0 or put[0] == 0:
-        wrong(f"the replaced primary: get gave {read}, and put exited with {put[0]}")
-    right("it neither answers nor confirms")
-
-
 def fill(db, megabytes, table="filler"):
     import wharf
 

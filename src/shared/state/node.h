@@ -31,6 +31,8 @@ struct NodeState {
   // shared/node.h. Only the relay sets a flag, after it has taken its lock (attach/relay_lock.h), and clears only `as_primary`. In an
   // onlooker's memory they show which of those locks its last look found.
   Atomic<uint32_t> opened;
+  // Only the relay changes it, and before it sets `as_primary`. That flag counts only until this uptime, so a relay that dies shuts the session.
+  Atomic<platform::Nanos> lease_end;
 
   // commit/write_gate.h. Only the relay changes these.
   Atomic<uint64_t> gate;

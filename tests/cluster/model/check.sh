@@ -1,9 +1,10 @@
 #!/usr/bin/env bash
-# Searches every state of failover.pml, lagging.pml or counting.pml. A search with no mistake must hold, and one with a mistake must not.
+# Searches every state of failover.pml, lagging.pml, counting.pml or lease.pml. A search with no mistake must hold, and one with a mistake must not.
 #   check.sh quick | all                                          the searches of that name in searches.txt
 #   check.sh MISTAKE Terms COMMITS LOSSES MEMORY CHANGES CLIENTS     one search; MISTAKE is 0 for none
 #   check.sh MISTAKE PROMOTIONS COMMITS LOSSES CLOCKS             the same of lagging.pml
 #   check.sh MISTAKE HOSTS VOTERS UNNOTICED                       the same of counting.pml
+#   check.sh MISTAKE LEASE WAIT                                   the same of lease.pml
 # JOBS says how many run at once. One may take 3.5 GB.
 set -euo pipefail
 here=$(dirname "$(realpath "$0")")
@@ -18,7 +19,8 @@ case $#:${1:-} in
   7:*) model=failover names=(BUG EPOCHS COMMITS LOSSES MEMORY CHANGES CLIENTS) ;;
   5:*) model=lagging names=(BUG PROMOTIONS COMMITS LOSSES CLOCKS) ;;
   4:*) model=counting names=(BUG HOSTS VOTERS UNNOTICED) ;;
-  *) sed -n '2,7s/^# //p' "$0" >&2; exit 2 ;;
+  3:*) model=lease names=(BUG LEASE WAIT) ;;
+  *) sed -n '2,8s/^# //p' "$0" >&2; exit 2 ;;
 esac
 
 directory=$(mktemp -d)

@@ -1,6 +1,7 @@
 /* Three hosts whose standbys may lag (cluster/protocol/host_machine.h). Host 0 starts as the primary, with nobody else listed.
  *
- * The operator may force a promotion on any host at any moment, so a primary that is open can be replaced: that is a stated limit.
+ * The operator may force a promotion on any host at any moment, so a primary that is open can be replaced: that is a stated limit if
+ * it is cut off, and lease.pml shows that it is shut by then otherwise.
  * What must hold is that none *opens* if it had been replaced before its roll call's last round, that none commits once the
  * news of a later one could have reached it by any chain of greetings, and that a planned promotion loses no commit. A disk may be
  * full, failing or hung, so a step that writes can be put off for ever.

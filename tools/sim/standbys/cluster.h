@@ -47,6 +47,8 @@ struct Host {
   cluster::Point confirmed{};
   cluster::Standing standing{};  // these two without a quorum
   bool may_be_promoted = false;
+  Nanos tended_at = 0;  // these two outlast it
+  bool lists_others = false;
   bool has_term_marks = false;  // for certain: no fault met the last relay that wrote them
   // Each relay's engine lives here, since an image's Node has its address. A kill abandons it.
   alignas(cluster::RealEngine) std::array<char, sizeof(cluster::RealEngine)> engine_room{};
@@ -78,6 +80,9 @@ struct Cluster {
   const bool has_light_work = sim::has_light_work(world.plan);
   const bool forwards = world.plan.focus == "forwarding";
   const cluster::Settings settings;
+  const Nanos lease =
+      std::array{20 * millisecond, 60 * millisecond, cluster::lease_length}[world.plan.seed / 2 % 3] +
+      40 * world.plan.sync_time;
   Network network{world};
   std::array<Host, host_count> hosts{{{0}, {1}, {2}}};
   Ledger ledger{world};

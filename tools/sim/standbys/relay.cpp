@@ -38,9 +38,10 @@ class Relay {
       // In half of the runs --join names only the first host, so that only the list can name the others.
       std::vector<std::string> join(host_names.begin(), host_names.end());
       if (world_.plan.seed % 2 != 0) join = {host_names[host.index == 0 ? 1 : 0]};
-      loop_.host = &lagging_.emplace(engine, record_,
-                                     cluster::HostOptions{name, name, std::move(join), cluster.settings},
-                                     [&world = world_](const std::string& line) { world.trace(line); });
+      loop_.host = &lagging_.emplace(
+          engine, record_, cluster::HostOptions{name, name, std::move(join), cluster.settings},
+          [&world = world_](const std::string& line) { world.trace(line); }, cluster.lease);
+      host.lists_others = false;
     }
     engine.start_ringing([&network = network_, &host] { network.ring(host.index); },
                          [&world = world_](const std::string& line) { world.trace(line); });
@@ -176,6 +177,7 @@ class Relay {
     cluster::LaggingHost& lagging = lagging_.value();
     hear_rumour(lagging);
     const Call call(world_);
+    host_.tended_at = world_.now();
     try {
       lagging.tend(node_->status(), loop_.now());
     } catch (const Error& error) {
@@ -191,6 +193,8 @@ class Relay {
       world_.violate("'", host_names[host_.index], "' has a copy that does not list it");
     host_.may_be_promoted =
         engine_.has_history() && host_.standing.is_sure && lagging.problems(loop_.now()).empty();
+    host_.tended_at = world_.now();
+    host_.lists_others = list.hosts.size() > 1;
     if (cluster_.primary == host_.index && !engine_.is_installing()) obey_operator(lagging);
   }
 
@@ -202,7 +206,7 @@ class Relay {
     if (!engine_.allows_writes() || is_stuck || cluster_.replaced) {
       const bool is_planned = lagging.is_successor();
       world_.count("cluster.", is_planned ? "planned_promotion" : "other_promotion");
-      world_.trace(lagging.promote(!is_planned));
+      world_.trace(lagging.promote(!is_planned, host_.tended_at));
       cluster_.promoted_term = engine_.last().term;
       cluster_.replaced.reset();
     }

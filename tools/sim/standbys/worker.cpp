@@ -111,6 +111,7 @@ class NodeClient {
       state = ledger_.change(transaction, table_, rows);
     };
     const bool may_forward = region()->node.may_forward.load() != 0;
+    const Nanos start = world_.now();
     try {
       if (way < 10) {
         database_.update(body);
@@ -131,9 +132,16 @@ class NodeClient {
         world_.violate("a host that may write said: ", error.what());
       throw;
     }
+    check_was_in_lease(start);
     ledger_.note_seen(state);
     --world_.actions_left;
     world_.injector.at_commit();
+  }
+
+  // An operator may have replaced a host whose relay was silent for that long before the call, and has been so since.
+  void check_was_in_lease(Nanos start) const {
+    if (host_.lists_others && start > host_.tended_at + cluster_.lease)
+      world_.violate("'", host_names[host_.index], "' has answered, though its relay has long been silent");
   }
 
   void interact(const auto& body) {
