@@ -42,6 +42,12 @@ the file must take commits. Its later writes then land on their blocks. The same
 
 The row once covered every unfinished copy, and that was [refuted](unfinished-copies.md).
 
+### Both copies of an earlier record are damaged, and nobody has read it since
+
+Each later record holds changes to pages as that one left them. The damage may come just after the later commits are confirmed and just before a crash, when no process runs, and that leaves the same bytes as damage that came before them.
+So to read the log again at each commit would save no run that a later fault could not spoil. The open is refused, and salvage keeps the commits before the damage. [It was reproduced](bugs/commits-are-confirmed-into-a-damaged-log.md), also on 0.9.1.
+Once a commit is in doubt for such damage, a plain snapshot is refused too, and does not show it.
+
 ### A plain copy of a live database is put back over it
 
 The same holds the other way round: a stranger can replace any block after any check. A copy that has the live header and root may lack any one block, so if it is written back without truncating the file, a check that is sure must read every block that the root leads to, and
@@ -84,6 +90,35 @@ The copy is refused when it is opened, so it gives no wrong row.
 A reader of a pipe sees the same bytes and the same end, whether the writer finished or died there. Any prefix of a value is a value, and a CSV file that is cut inside its last field is a sound CSV file.
 Only a length or an end mark tells them apart. To demand one would break every `producer | wharf put`, so `--length` is offered, and a format that has an end mark must have it.
 
+### A Python body leaves work that never runs
+
+One body makes a generator of writes, keeps it in a variable, and forgets to iterate it. Another makes two such generators, and then picks one by what it has read. The generator that is dropped has the same code and history in both, and the second body must commit.
+What the author meant to run is in neither. So Wharf [refuses](python-bodies.md) only a generator that a bare call drops. The same holds for a failure that the body itself catches.
+
+### A forked child closes before its parent leaves by `_exit`
+
+In one run the child is a worker, whose parent goes on committing. Its `close` must succeed. In the other, all is the same until that `close` has returned. The parent then makes one more commit, and leaves by `_exit`, which runs no code of Wharf's.
+That commit is only in the log, so the main file is not whole, and nobody is left to tell. So the success of a `close` beside a live handle can never mean that the file is whole.
+
+A parent that makes no further commit could be served, if every `close` made a checkpoint and marked the file closed beside the handles that stay. But the parent may be paused just before a checkpoint's write to the main file, which the child can neither await nor stop.
+The child could then only fail, as every worker's `close` would beside a busy parent. Nothing is lost: the log has the commits, and a copy of the main file alone is refused.
+
+### A file is moved onto a backup's name on a share
+
+A share can rename, link and unlink, but not exchange. Only a rename takes a name from one file to another in one step, and it destroys whatever has the name at that instant, however lately that was judged or linked.
+Every other order of calls has an instant at which the name is free. A kill then leaves no backup under it, and an open creates an empty database in place of a restored one. So one must choose between a race with `mv` and any kill, and Wharf promises to outlast a kill.
+A share with no links cannot even take a free name safely.
+
+## Archives
+
+### A copy archives to its original's place, and cannot see the original
+
+In one run a service's host is destroyed. A new host restores the database, commits and archives, and a plain restore must then give those rows, as it must for a service that restores itself at each start.
+In the other the first host lives, but its archiver is stopped, and the second host is a copy for tests with the same settings. The second host makes the same calls and gets the same answers in both, so the archive has the same bytes.
+Its path, its time and its commits cannot help, since a successor may have any. To refuse until an operator speaks would refuse every recovery.
+
+An original that only releases before 0.9 have archived is as unseen on its own host, since the archive has no path of it, and a copy could find it only by searching every file system.
+
 ## Rights
 
 ### A descriptor outlives a `chmod`
@@ -101,7 +136,8 @@ To remove either could lose confirmed commits. So `compact` fails and names the 
 ### A lagging primary is replaced while nobody can reach it
 
 In one run `a` runs on while its standby `b` is down. Lagging standbys promise that commits go on then, which is why an operator chooses them. In the other, `b` is cut off from `a`, and an operator forces its promotion.
-`a` has the same disk and hears nothing in both, so it confirms in both, and its readers get its own rows. A lease would stop commits when the witness is down, which is a quorum by another name, and a frozen machine wakes with a lease that looks valid.
+`a` has the same disk and hears nothing in both, so it confirms in both, and its readers get its own rows. A lease from `b` would stop commits when that is down, which is a quorum by another name, and a frozen machine wakes with a lease that looks valid.
+This holds only while `a`'s relay runs, since [its programs stop without that](primary-lease.md).
 
 `a` stops as soon as it reaches a host that knows, and is shut from its next start. Its commits are never overwritten.
 
