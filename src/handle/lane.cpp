@@ -75,6 +75,7 @@ void Lane::make_way_for_commits() {
 }
 
 LogPosition Lane::pin(Start start) {
+  if (!only_reads_) cache_.prepare_memory();
   return is_node(region_) ? pin_on_node(start) : choose_and_pin(start);
 }
 
