@@ -63,12 +63,60 @@ So 2,000 processes make about half of what 48 make, where the aim is 80%. Each c
 
 Among 2,000 waiters, the next commit came 2 to 4 ms after an exclusive holder was killed. With the first 350 or so of them paused, it took 31 ms, and 198 ms if all were exclusive.
 
+## Long work beside others
+
+A large commit got one chunk through between two exclusive transactions, and queued for admission before each chunk.
+
+| option | verdict |
+|---|---|
+| It takes the gate itself | A pause would then hold up everyone |
+| It stays the gate's heir | The heir is one lane, and a large commit uses several. Each chunk also gives that up for a moment, which is enough for a taker |
+| Respites that grow with each wait | Any commit would end in time, but the last in a long line could starve instead |
+| A respite as long as the last hold, which ends after 50 ms with no chunk | Chosen. Each side gets half of the time. A commit whose own work takes longer than its timeout can still give `busy` beside a line that never ends |
+
+Only the last was built. These are single runs of a commit of 60 MB beside four programs that take turns, in memory on a busy machine.
+
+| each turn takes | before | after |
+|---|---|---|
+| 20 ms | 0.8 s, and 36 turns | 0.3 s, and 10 |
+| 300 ms | 10.2 s, and 34 turns | 0.5 s, and 2 |
+
+Chunks no longer queue for admission. The commit that publishes them does.
+
+Their waits for the disk are still given back: with syncs of half a second and a timeout of 1 s, that commit waits for 13.6 s. To count them would refuse for good any commit that is larger than its disk writes in
+a timeout, which is about a gigabyte on a cloud disk. An allowance for each byte does the same to a disk that is shared. Neither was built, since a slow commit is better than none.
+
+## Polls that back off
+
+Some news rings no bell: the end of a failover or a rewrite, a free seat at the locks, and the first runs of a kind of transaction. Those waits napped for 0.2 or 1 ms. `Backoff` naps for an eighth of the wait so far, so a wait of a second
+looks about 50 times and not 1,000. It needs no shared word.
+
+700 Python processes that count in 20 rows of SQL, on four cores of a busy machine, for 4 s, by turns. The later build also has others' changes of the same hour. The waits of a failover and a rewrite were not timed.
+
+| | before | after |
+|---|---|---|
+| commits | 2,824; 3,802; 1,948 | 13,194; 11,153; 10,518 |
+| µs of processor for each | 4,275; 3,691; 4,911 | 1,008; 1,044; 1,007 |
+| refusals | 3,654; 3,187; 3,884 | 3,479; 2,731; 1,303 |
+
+## A holder that never lets go
+
+`tests/bindings/situations` now holds an exclusive transaction against every way to write, on one host and on a standby's primary. A copy of it timed those calls, and those on a replaced primary and an old disk, with a timeout of 1 s.
+
+| interface | gave up after |
+|---|---|
+| C++, C, records, Python, asyncio, the command, Go, Node | 1.0 to 1.1 s |
+| the LMDB drop-in | never, as LMDB |
+| the SQLite extension | 1.0 to 2.1 s on a standby, 3.1 s on a replaced primary, and up to 5.2 s on an old disk |
+| SQL on rows | 2.0 to 4.0 s on one host, and as the extension with no quorum. On a standby a commit outlasted 8 s, which is a known issue |
+
+SQL's waits get 2 s beyond the busy timeout, and each of its writes there is several statements.
+
 ## What comes next
 
-- The last group of `naps.txt` still polls, and none of it was tried with a crowd. Writers during a failover or a rewrite matter most, since they take the relay's core. They can use `Waiter` on the node's `role_bell`, which needs a count of wakings beside it.
-  Those who wait for a seat of the locks, or for a kind's first runs, need a bell in the locks' table. Openers, onlookers and SQLite's readers have no shared memory to sleep on, so their naps should grow with the wait.
-- Only the large commit was tested against a holder that never lets go. The same is wanted for every call of every interface.
-- A large commit gets one chunk through between two exclusive transactions, so beside long ones it now runs out of time. It could stay the gate's heir for as long as it has waited.
-- A chunk's wait for admission is still given back, even while those before it wait for an exclusive transaction. To count it would refuse any large commit in a busy crowd, so later chunks should rather not queue.
-- Every waiter wakes each 100 ms to ask `Options::interrupted`, even if it has none. At 2,000 that is about twice `Waiter`'s budget, and it grows with the crowd.
+- The last group of `naps.txt` still polls.
+- A forwarded commit cannot be called back, so SQL's busy timeout would have to travel with it as its patience for the gate alone.
+- Every waiter wakes each 100 ms to ask `Options::interrupted`, even if it has none. 2,000 Python threads behind an exclusive transaction took 0.42 cores, in 27,600 wakings a second. But Python, Node and SQL always have such a function,
+  and longer naps would leave the survivors of a killed crowd asleep for longer. So it was left.
 - A release wakes all who wait for a claim at once, and admission then orders them by chance.
+- Scans stay slow after a killed large erase until something commits. A reader could start the drain, but a program that only reads would then commit.

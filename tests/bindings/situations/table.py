@@ -208,6 +208,25 @@ class Situations(unittest.TestCase):
             order("fail-over")
         self.expect_reads(self.client(), before)
 
+    def expect_writers_to_give_up(self, holders_path):
+        writers = {way: self.client(SHORT) for way in self.ways("write")}
+        for client in writers.values():
+            self.expect_reads(client, "old", ["read"])
+        with wharf.open(holders_path) as db, db.begin_exclusive():
+            self.expect_reads(self.client(), "old", ["read"])
+            self.expect_no_answers(writers)
+            for client in writers.values():
+                client.end(by_force=True)
+
+    def test_a_holder_that_never_lets_go_stops_no_reader_and_writers_give_up(self):
+        self.expect_writers_to_give_up(self.path)
+        self.expect_reads(self.client(), "old")
+
+    def test_so_does_one_on_the_primary_of_a_standby_that_forwards(self):
+        self.become_forwarding_standby()
+        self.write_and_close("old")  # so its channel is open
+        self.expect_writers_to_give_up(self.folder / "primary")
+
     def test_a_failed_flush_confirms_nothing_and_the_next_read_is_final(self):
         client = self.client()
         for way in self.ways("write"):
