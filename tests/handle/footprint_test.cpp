@@ -182,7 +182,9 @@ TEST_F(Footprint, AnIdleHandleMakesTheCheckpointsThatKilledWritersLeave) {
 
 TEST_F(Footprint, InALargeCrowdALateSweepTakesPrecedence) {
   bool is_privileged = false;
-  platform::Thread([&] { is_privileged = platform::take_precedence(); });
+  {
+    const platform::Thread asker([&] { is_privileged = platform::take_precedence(); });
+  }
   if (!is_privileged) GTEST_SKIP() << "this process may not lower a niceness";
   test::Child child([&] {
     std::atomic<bool> is_held = false, may_go_on = false;
@@ -202,7 +204,7 @@ TEST_F(Footprint, InALargeCrowdALateSweepTakesPrecedence) {
     for (int row = 0; !is_held || pace(current_load(looker.log())).delay == 0; ++row) {
       database.update([&](Transaction& transaction) {
         transaction.put(transaction.create_table("t"), concat(row % 1000),
-                        std::string(10'000, 'a' + row % 26));
+                        std::string(10'000, static_cast<char>('a' + row % 26)));
       });
     }
     may_go_on = true;

@@ -61,6 +61,7 @@ struct AdmissionState {
 };
 
 // checkpoint/.
+// NOLINTNEXTLINE(clang-analyzer-optin.performance.Padding): every commit reads the last field
 struct alignas(128) CheckpointState {
   AtomicPair<> turn_sighted;
   AtomicPair<> turn_taker;  // a hint: the turn's word as it was last taken, and its taker's incarnation
