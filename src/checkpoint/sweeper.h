@@ -18,6 +18,7 @@
 #include "checkpoint/checkpoint_step.h"
 #include "checkpoint/log_changes.h"
 #include "checkpoint/pace.h"
+#include "checkpoint/shrinker.h"
 #include "checkpoint/zone_writer.h"
 
 namespace wharf {
@@ -50,8 +51,9 @@ class Sweeper {
  private:
   // A step in the making. Its members go in the reverse order.
   struct Work {
-    Work(StepTools& tools, const Deadline& deadline) : step(tools, deadline) {}
+    Work(StepTools& tools, const Deadline& deadline) : step(tools, deadline), shrinker(tools, step) {}
     CheckpointStep step;
+    Shrinker shrinker;
     Snapshots snapshots;
     std::optional<ZoneWriter> zone;
     DeltaBufferWriter delta_buffers{step, snapshots};
@@ -68,6 +70,7 @@ class Sweeper {
   void choose_snapshots(Work& work);
   uint64_t step_bytes() const;
   void make_progress(Work& work, const Deadline& deadline);
+  uint32_t find_versions(Work& work, uint32_t group);
   bool sweep_group(Work& work);
   bool put_in_delta_buffer(Work& work, uint32_t zone);
   bool is_delta_buffer_full(Work& work, uint32_t group) const;

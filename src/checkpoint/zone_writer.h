@@ -57,7 +57,6 @@ class ZoneWriter {
   MutableBytes blank_pages();
   MutableBytes page_at(uint32_t index);
   void join(GroupVersions& versions);
-  void shrink_whole_versions(uint32_t group, GroupVersions& versions);
   uint64_t mean_added(uint32_t group, const GroupVersions& versions);
   uint32_t take_bundles(uint32_t group, uint32_t from_level, GroupVersions& versions);
   bool take_delta_buffer(uint32_t group, GroupVersions& versions);

@@ -37,14 +37,14 @@ class DeltaBuffersInUse : public Api {
     db().checkpoint();
   }
 
+  Ticket change_row(const std::string& key) {
+    model_[key].replace(40, 8, patterned(8, random_.next()));
+    return db().update_deferred([&](Transaction& transaction) { transaction.put(table_, key, model_[key]); });
+  }
+
   void change_rows(int count) {
     Ticket last;
-    for (int change = 0; change < count; ++change) {
-      const std::string key = key_of(random_.below(row_count));
-      model_[key].replace(40, 8, patterned(8, random_.next()));
-      last =
-          db().update_deferred([&](Transaction& transaction) { transaction.put(table_, key, model_[key]); });
-    }
+    for (int change = 0; change < count; ++change) last = change_row(key_of(random_.below(row_count)));
     db().wait(last);
   }
 
@@ -116,6 +116,25 @@ TEST_F(DeltaBuffersInUse, ScatteredChangesCostLessThanABlockEach) {
   }
   EXPECT_GT(written, 0U);
   EXPECT_LT(written, sweeps * changes * grid_.page_bytes * 5 / 4);  // with their own records in the log
+  EXPECT_TRUE(rows() == model_);
+}
+
+// The log has a page whole after a chain of changes.
+TEST_F(DeltaBuffersInUse, AHotRowsChangesGoThereToo) {
+  const std::string hot = key_of(row_count / 2);
+  const auto zones_buffered = [&](int changes) {
+    static std::atomic<int> zones;
+    for (uint64_t row = 0; row < row_count; row += row_count / 20) change_row(key_of(row));
+    for (int change = 0; change < changes; ++change) change_row(hot);
+    zones = 0;
+    instrumented::on_step([](std::string_view step) { zones += step == "sweep.uses_delta_buffer" ? 1 : 0; });
+    db().checkpoint();
+    return zones.load();
+  };
+  const int with_none_hot = zones_buffered(0);
+  EXPECT_GE(with_none_hot, 15);
+  EXPECT_EQ(zones_buffered(100), with_none_hot);
+  reopen();
   EXPECT_TRUE(rows() == model_);
 }
 
