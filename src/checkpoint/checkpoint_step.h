@@ -66,6 +66,9 @@ class CheckpointStep final : public RootWriter {
   void overwrite(Extent blocks, ByteSpan bytes) override;  // which are free in the last root
   void show_progress() override { tools_.show_progress(); }
   void note_dropped_pages() override { drops_pages_ = true; }
+  void note_delta_run(const DeltaRunRef& written, size_t rank, const PageVersions& versions) override {
+    tools_.pages.masks().leave(written, rank, versions);
+  }
   void note_damage() override {
     tools_.fence.check();  // what a successor has reused since is no damage
     region_->counters.damaged_reads.add();

@@ -160,6 +160,7 @@ void DeltaBufferWriter::finish() {
   }
   join(added_);
   delta_buffer.push_back(write_delta_run(step_, added_));
+  step_.note_delta_run(delta_buffer.back(), delta_buffer.size() - 1, added_);
   delta_buffer.insert(delta_buffer.begin(), mirrors.begin(), mirrors.end());
   step_.delta_buffers().set(number, std::move(delta_buffer));
   added_.clear();

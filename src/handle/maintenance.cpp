@@ -7,8 +7,8 @@
 #include "files/overwriting.h"
 #include "log/flusher.h"
 #include "platform/trust.h"
-#include "read/hot_pages.h"
 #include "read/sector_checksums.h"
+#include "read/wide_area.h"
 
 namespace wharf {
 namespace {
@@ -182,7 +182,7 @@ bool Maintenance::tend() {
   files_.errors().attempt("memory.trim", [&] { give_back_buffers(); });
   files_.errors().attempt("memory.huge_pages", [&] {
     region_.make_huge_pages();
-    if (region_->log.records.get() != 0) HotPages::widen(region_, files_.main().status().size);
+    if (region_->log.records.get() != 0) WideArea::widen(region_, files_.main().status().size);
   });
   files_.errors().attempt("memory.trim", [&] { give_back_checksum_sets(); });
   bool more = false;

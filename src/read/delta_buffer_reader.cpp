@@ -37,6 +37,18 @@ void DeltaBufferReader::find_in_delta_buffer(const Root& root, uint32_t group, b
   }
 }
 
+void DeltaBufferReader::narrow_to(PageId id) {
+  if (masks_ == nullptr) return;
+  for (const Held& held : std::span(held_).first(std::exchange(found_, 0))) {
+    if (!held.delta_run->is_unknown() && masks_->rule_out(*held.delta_run, id)) {
+      reached("stored.passes_over_delta_run");
+      continue;
+    }
+    Held& kept = held_[found_++];
+    std::tie(kept.delta_run, kept.start, kept.slot) = std::tuple(held.delta_run, held.start, held.slot);
+  }
+}
+
 void DeltaBufferReader::preload_offsets() {
   for (const Held& held : std::span(held_).first(found_))
     reader_.preload_mapped(held.start + SlotRange::offset(held.slot), sizeof(SlotRange));
@@ -61,13 +73,18 @@ bool DeltaBufferReader::fetch_slot(Held& held, bool quickly) {
     if (unreadable_) throw Error(*unreadable_);
     return false;
   }
+  const std::pair wanted(held.delta_run->digest, held.slot);
+  if (quickly && held.sealed_as == wanted) return true;  // a scan wants it for each of the group's pages
+  held.sealed_as.reset();
+  reached("stored.reads_delta_run");
   if (quickly) {
     SlotRange range;
     read(SlotRange::offset(held.slot), mutable_bytes_of(range));
     if (!range.lies_in(*held.delta_run) || range.end - range.begin > quick_bytes_max) return false;
     held.bytes.clear();
     read(range.begin, held.bytes.extend(range.end - range.begin));
-    return is_sealed_slot(held.bytes.span(), *held.delta_run, held.slot);
+    if (is_sealed_slot(held.bytes.span(), *held.delta_run, held.slot)) held.sealed_as = wanted;
+    return held.sealed_as.has_value();
   }
   return read_slot(file_, grid_, *held.delta_run, held.slot, held.bytes) != SoundCopy::none;
 }
@@ -78,7 +95,6 @@ DeltaBufferReader::Fetched DeltaBufferReader::fetch(PageId id, LogPosition at, b
     has_whole |= page == id && header.kind == VersionHeader::whole && header.stamp < at;
   };
   for (first_fetched_ = found_; first_fetched_ > 0 && !has_whole;) {
-    reached("stored.reads_delta_run");
     Held& held = held_[--first_fetched_];
     if (!fetch_slot(held, quickly)) return Fetched::damage;
     for_each_in_slot(held.bytes.span(), std::ref(look));

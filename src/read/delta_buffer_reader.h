@@ -2,14 +2,15 @@
 #pragma once
 
 #include "files/main_reader.h"
+#include "read/page_masks.h"
 #include "store/root.h"
 
 namespace wharf {
 
 class DeltaBufferReader {
  public:
-  DeltaBufferReader(const platform::File& file, MainReader& reader, const Grid& grid)
-      : file_(file), reader_(reader), grid_(grid) {}
+  DeltaBufferReader(const platform::File& file, MainReader& reader, const Grid& grid, PageMasks* masks)
+      : file_(file), reader_(reader), grid_(grid), masks_(masks) {}
 
   // Finds the delta runs that may have the group, for the calls below.
   void find(const Root& root, uint32_t group, bool with_mirrors = false) {
@@ -20,6 +21,9 @@ class DeltaBufferReader {
       find_in_delta_buffer(root, group, with_mirrors);
   }
   bool has_any() const { return found_ != 0; }
+
+  // Forgets those that are known to have nothing for the page, until the next `find`.
+  void narrow_to(PageId id);
 
   // Each delta run costs two waits for memory, one after the other. These let both overlap others.
   void preload_offsets();
@@ -47,6 +51,8 @@ class DeltaBufferReader {
     uint64_t start = 0;  // of its first copy
     uint32_t slot = 0;
     Buffer bytes;  // the slot, once fetched
+    std::optional<std::pair<uint64_t, uint32_t>>
+        sealed_as;  // the digest and slot of those, if they were read quickly
   };
 
   void find_in_delta_buffer(const Root& root, uint32_t group, bool with_mirrors);
@@ -55,6 +61,7 @@ class DeltaBufferReader {
   const platform::File& file_;
   MainReader& reader_;
   Grid grid_;
+  PageMasks* masks_;  // or null
   LeafFinder leaves_{file_, grid_};
   std::vector<Known> known_;
   std::optional<Error> unreadable_;        // of the delta buffer that was read last

@@ -50,6 +50,8 @@ class RootWriter {
   virtual void overwrite(Extent blocks, ByteSpan bytes) = 0;  // every write goes through this
   virtual void show_progress() {}
   virtual void note_dropped_pages() {}
+  virtual void note_delta_run(const DeltaRunRef& /*written*/, size_t /*rank*/,
+                              const PageVersions& /*versions*/) {}
   virtual void note_damage() {}  // for a read that failed or gave wrong bytes
 
  protected:

@@ -81,7 +81,7 @@ TEST_F(HotPagesTest, ATornCopyIsIgnoredAndALateOneIsBroughtUpToDate) {
 
 TEST_F(HotPagesTest, OnlyManyLanesOnALargeFileMoveTheirCopiesToTheWideArea) {
   const auto is_in_wide_area = [&](uint64_t file_bytes) {
-    HotPages::widen(region_, file_bytes);
+    WideArea::widen(region_, file_bytes);
     const char before = *shared_body();
     count_in_turns(2);
     EXPECT_TRUE(is_shared());

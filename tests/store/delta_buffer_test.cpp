@@ -4,6 +4,7 @@
 
 #include "api/fixture.h"
 #include "files/file_header.h"
+#include "shared/state/wide_area.h"
 #include "store/root.h"
 #include "support/random.h"
 #include "wharf/operations.h"
@@ -46,6 +47,17 @@ class DeltaBuffersInUse : public Api {
     Ticket last;
     for (int change = 0; change < count; ++change) last = change_row(key_of(random_.below(row_count)));
     db().wait(last);
+  }
+
+  // How many slots of delta runs a handle with nothing cached reads for `work`.
+  int slots_read_by(const std::function<void(Snapshot&)>& work) {
+    static thread_local int slots;
+    Database cold = Database::open(path(), options_);
+    Snapshot snapshot = cold.snapshot();
+    slots = 0;
+    instrumented::on_step([](std::string_view step) { slots += step == "stored.reads_delta_run" ? 1 : 0; });
+    work(snapshot);
+    return slots;
   }
 
   // These two look at a copy of the file as a close leaves it.
@@ -136,6 +148,33 @@ TEST_F(DeltaBuffersInUse, AHotRowsChangesGoThereToo) {
   EXPECT_EQ(zones_buffered(100), with_none_hot);
   reopen();
   EXPECT_TRUE(rows() == model_);
+}
+
+TEST_F(DeltaBuffersInUse, AScanReadsEachSlotOnceForItsGroup) {
+  change_and_checkpoint(100);
+  const int slots =
+      slots_read_by([&](Snapshot& snapshot) { EXPECT_TRUE(rows_of(snapshot, table_) == model_); });
+  EXPECT_GT(slots, 20);
+  EXPECT_LT(slots, 200);  // a branch comes between two leaves now and then
+}
+
+TEST_F(DeltaBuffersInUse, PageMasksSpareTheReadsForUnchangedPages) {
+  const auto slots_for_gets = [&] {
+    for (int sweep = 0; sweep < 3; ++sweep) change_and_checkpoint(100);
+    return slots_read_by([&](Snapshot& snapshot) {
+      for (uint64_t get = 0; get < row_count; ++get) {
+        const std::string key = key_of(get * 7919 % row_count);
+        ASSERT_EQ(snapshot.get(table_, key), model_.at(key));
+      }
+    });
+  };
+  const int without = slots_for_gets();
+  compact(db(), {.pace = {.bytes_per_second = 0}});  // which empties the delta buffers
+  instrumented::always_choose("hot_pages.widens_early");
+  for (uint64_t steps = 0; steps < WideAreaState::steps_max; steps += WideAreaState::steps_min)
+    (void)Database::open(path(), options_);
+  instrumented::always_choose(nullptr);
+  EXPECT_LT(slots_for_gets(), without / 2);
 }
 
 TEST_F(DeltaBuffersInUse, RowsAndSnapshotsSurviveMergesAndEmptying) {
