@@ -101,9 +101,9 @@ void Outcomes::check_is_ticket(Ticket ticket) const {
   }
 }
 
-// A primary that is cut off may begin an epoch of which no other host ever hears. A ticket's commit was ordered before anybody asked
+// A primary that is cut off may begin an epoch of which no other host ever hears. A commit was ordered before anybody asked
 // about it, so if a later round does not bring it, nothing will.
-uint64_t Outcomes::round_asked_for(uint64_t name) {
+uint64_t Outcomes::round_asked_for(CommitName name) {
   constexpr size_t rounds_max = 1 << 20;
   const std::lock_guard lock(rounds_mutex_);
   if (const auto found = rounds_.find(name); found != rounds_.end()) return found->second;
@@ -112,22 +112,34 @@ uint64_t Outcomes::round_asked_for(uint64_t name) {
   return rounds_[name] = round;
 }
 
+Finding Outcomes::unless_never_to_come(const History& history, CommitName name,
+                                       const std::function<Finding()>& look_up) {
+  // Both are read before the history. A copy may have taken this host back for a moment.
+  const uint64_t drained = region_->node.drained_read_index.load();
+  const bool has_all_it_had = confirmed(region_).commit >= region_->node.shown_before_copy.load();
+  const Finding commit = look_up();
+  if (commit.is_of_unknown_epoch && is_in_quorum(region_) && !log_.is_followed() &&
+      round_asked_for(name) <= drained && has_all_it_had)
+    return {history.has_forgotten_any() ? Fate::unknown : Fate::absent};
+  return commit;
+}
+
+Finding Outcomes::find(const History& history, Point point) {
+  return unless_never_to_come(history, {point.epoch, point.number}, [&] { return history.find(point); });
+}
+
 Finding Outcomes::find(const History& history, Ticket ticket) {
   check_is_ticket(ticket);
   const uint64_t name = name_of(ticket);
   if (name == 0) return {Fate::confirmed};
-  // Both are read before the history. A copy may have taken this host back for a moment.
-  const uint64_t drained = region_->node.drained_read_index.load();
-  const bool has_all_it_had = confirmed(region_).commit >= region_->node.shown_before_copy.load();
   const Ticket last = last_ticket();
   const bool is_own = !is_of_cluster(region_) && name == last.token;
-  Finding commit = history.find_token(name, is_own);
+  const auto look_up = [&] { return history.find_token(name, is_own); };
+  Finding commit =
+      is_token_in_doubt(name) ? look_up() : unless_never_to_come(history, {name, 0}, std::cref(look_up));
   // A full disk may have left no room to list its epoch. But it was made in this session, so its position tells.
   if (const LogPosition end{last.position}; commit.fate == Fate::unknown && is_own)
     commit = {end > confirmed(region_).position ? Fate::pending : Fate::confirmed, end, end};
-  if (commit.is_of_unknown_epoch && is_in_quorum(region_) && !log_.is_followed() &&
-      !is_token_in_doubt(name) && round_asked_for(name) <= drained && has_all_it_had)
-    commit = {history.has_forgotten_any() ? Fate::unknown : Fate::absent};
   if (commit.fate == Fate::unknown) {
     fail(Errc::outcome_unknown, region_.path(), "whether it has the commit with ticket ", name,
          " is no longer known; read the data to find out");

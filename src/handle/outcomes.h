@@ -41,6 +41,7 @@ class Outcomes {
   void check_is_ticket(Ticket ticket) const;
   // A commit that is confirmed or pending. Errc::outcome_unknown for any other.
   Finding find(const History& history, Ticket ticket);
+  Finding find(const History& history, Point point);  // with any fate
   // For one that is pending: sees to it that someone is flushing, and gives Errc::outcome_unknown if that has failed.
   void see_to_flush(const Finding& commit);
   void offer_to_flush() {
@@ -109,7 +110,10 @@ class Outcomes {
   std::atomic<uint64_t>& last_own_doubt() const;
   void adopt_orphans(uint64_t doubts);
   void note_doubt(LogPosition position);
-  uint64_t round_asked_for(uint64_t name);
+  using CommitName = std::pair<uint64_t, uint64_t>;  // a point's two numbers, or a ticket's name and 0
+  uint64_t round_asked_for(CommitName name);
+  Finding unless_never_to_come(const History& history, CommitName name,
+                               const std::function<Finding()>& look_up);
 
   const Log& log_;
   const Region& region_;
@@ -122,7 +126,7 @@ class Outcomes {
   AtomicPair<LogPosition> last_deferred_{};  // and its token
 
   platform::Mutex rounds_mutex_;
-  std::map<uint64_t, uint64_t> rounds_;  // a read index for each ticket that was of an unknown epoch
+  std::map<CommitName, uint64_t> rounds_;  // a read index for each commit that was of an unknown epoch
 
   Error out_of_memory_;  // made while there is some. Copying it takes none
   Deferrals deferrals_;

@@ -1,6 +1,4 @@
 // Chosen faults in the simulator's world. All times here are simulated, so load cannot change them.
-#include <ranges>
-
 #include "refusals.h"
 #include "sim/run.h"
 #include "sim/world.h"
@@ -735,8 +733,10 @@ class BareMajority : public Protocol {
 
   void SetUp() override {
     Protocol::SetUp();
-    for (auto& [name, host] : world.hosts | std::views::drop(majority_of(world.hosts.size())))
-      world.cut_power(host);
+    size_t seen = 0;
+    for (auto& [name, host] : world.hosts) {
+      if (++seen > majority_of(world.hosts.size())) world.cut_power(host);
+    }
     world.run_for(8s);
     ASSERT_TRUE(commits(a));
   }

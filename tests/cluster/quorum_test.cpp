@@ -174,6 +174,20 @@ TEST_F(Quorum, EveryHostSaysThatATicketIsLostWhoseEpochNobodyKnows) {
   }
 }
 
+TEST_F(Quorum, EveryHostSaysThatAPointIsLostWhoseEpochNobodyKnowsThoughNoCommitHasItsNumber) {
+  found_quorum();
+  Database other = create_small(directory_.file("other"));
+  other.update([](Transaction& each) { each.create_table("rows"); });
+  wharf::Point point = other.snapshot().point();
+  for (Site* host : hosts_) {
+    Database database = host->open();
+    point.number += 1000;
+    EXPECT_EQ(error_of([&] { (void)database.snapshot(Freshness::at_least(point)); }), Errc::outcome_unknown);
+    ++point.number;
+    EXPECT_FALSE(database.holds(point));
+  }
+}
+
 // WHARF_ROUNDS asks for more.
 TEST_F(Quorum, LosesNothingWhenThePrimaryIsKilledCutOffEmptiedOrMoved) {
   start();
