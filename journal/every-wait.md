@@ -99,6 +99,24 @@ looks about 50 times and not 1,000. It needs no shared word.
 | µs of processor for each | 4,275; 3,691; 4,911 | 1,008; 1,044; 1,007 |
 | refusals | 3,654; 3,187; 3,884 | 3,479; 2,731; 1,303 |
 
+## The line for seats
+
+Those refusals were of transactions that had found none of the 256 seats for 0.25 s, and gone on without locks. Whoever had just left a seat took it again. So they now wait in a `TicketQueue`, of which eight look for a seat, and a newcomer
+joins it if anyone is there. A waiter gives up after 0.25 s only if nobody in the line has got a seat meanwhile, as when 256 idle transactions have them all. To wait longer without a line would have starved the same ones.
+
+The same load, by turns, with only this change:
+
+| | with `Backoff` alone | with the line |
+|---|---|---|
+| commits | 10,154; 11,336; 10,791 | 15,852; 25,473; 23,947 |
+| µs of processor for each | 1,145; 952; 1,043 | 638; 447; 474 |
+| refusals | 3,559; 1,598; 2,664 | 0; 0; 0 |
+
+In one run each, 200 processes made 55,574 commits at 205 µs, and 48 made 132,084 at 67 µs. So a crowd is still dear. Probably that is because each who has a seat looks at all the others, and wakes every 4 ms, but it was not profiled.
+The queue takes 64 KiB, which leaves the smallest geometry about eight seats fewer. A standby's transactions do not join it, since their applier cannot sleep for one of them.
+
+Tests: `SeatLine.*`.
+
 ## A holder that never lets go
 
 `tests/bindings/situations` now holds an exclusive transaction against every way to write, on one host and on a standby's primary. A copy of it timed those calls, and those on a replaced primary and an old disk, with a timeout of 1 s.

@@ -6,8 +6,8 @@
 
 #include "base/hooks.h"
 #include "base/scope_exit.h"
-#include "shared/backoff.h"
 #include "shared/spinner.h"
+#include "txn/locks/seat_line.h"
 
 namespace wharf::txn {
 namespace {
@@ -409,11 +409,7 @@ bool LockHolder::note_rest() {
 
 // One nap.
 void LockHolder::rest() {
-  if (!obstacle_) {  // it has no seat
-    const Nanos waited = patience().waited();
-    return Backoff::sleep_after(waited, nap_behind_runner, Deadline(doubtful_wait_max - waited));
-  }
-  const Obstacle& obstacle = *obstacle_;
+  const Obstacle& obstacle = obstacle_.value();
   LockSeat& other = table_.seat(obstacle.place.seat);
   Patience& waiting = patience();
   const bool is_running = should_run(obstacle);
@@ -446,7 +442,23 @@ void LockHolder::ask(const Terms& terms, uint32_t preferred_seat, const MoreTime
   patience_.reset();
 }
 
-bool LockHolder::try_grant() {
+// It has as much time as for a holder that is running.
+void LockHolder::take_seat(bool may_wait) {
+  place_.reset();
+  if (!may_wait || has_given_up_) {
+    place_ = table_.sit(preferred_seat_);
+    has_given_up_ = has_given_up_ || (!place_ && patience().waited() >= doubtful_wait_max);
+    return;
+  }
+  place_ = await_seat(table_, preferred_seat_, doubtful_wait_max, [this] {
+    Patience& waiting = patience();
+    if (terms_.may_only_read) return waiting.waited() >= doubtful_wait_max;
+    return waiting.waited() >= terms_.wait_min && waiting.granted.passed();
+  });
+  has_given_up_ = !place_;
+}
+
+bool LockHolder::try_grant(bool may_wait) {
   if (locks_.size() == granted_ && !has_lost_locks()) {
     if (place_) seat().thread.set(terms_.thread), show_outlook(terms_.outlook);
     return true;
@@ -457,8 +469,8 @@ bool LockHolder::try_grant() {
       listed_ = granted_ = closed_at_ = 0;
       held_ = {};
       held_heat_ = {};
-      place_ = table_.sit(preferred_seat_);
-      if (!place_) return has_given_up_ = has_given_up_ || patience().waited() >= doubtful_wait_max;
+      take_seat(may_wait);
+      if (!place_) return has_given_up_;
     }
     const bool is_new = listed_ < locks_.size();
     if (is_new) list_wants();
@@ -489,12 +501,12 @@ void LockHolder::stop_waiting() noexcept {
 
 void LockHolder::await_grant() {
   const ScopeExit at_end([&]() noexcept { stop_waiting(); });
-  while (!try_grant()) rest();
+  while (!try_grant(/*may_wait=*/true)) rest();
 }
 
 bool LockHolder::poll() {
   if (patience_ && platform::now() < patience_->look_at && obstacle_ && !has_moved(*obstacle_)) return false;
-  if (try_grant()) return stop_waiting(), true;
+  if (try_grant(/*may_wait=*/false)) return stop_waiting(), true;
   Patience& waiting = patience();
   if (!obstacle_) return false;
   note_rest();

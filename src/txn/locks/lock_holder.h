@@ -111,7 +111,8 @@ class LockHolder {
   bool has_moved(const Obstacle& obstacle) const;
   bool note_rest();
   void rest();
-  bool try_grant();
+  void take_seat(bool may_wait);
+  bool try_grant(bool may_wait);
   void stop_waiting() noexcept;
 
   const LockTable& table_;

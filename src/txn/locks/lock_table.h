@@ -74,6 +74,12 @@ class LockTable {
     uint64_t ticket;
   };
 
+  // seat_line.h.
+  struct Line {
+    platform::Atomic<uint64_t> seated;  // raised by each who gets a seat after waiting
+    TicketQueueState queue;
+  };
+
   explicit LockTable(const Region& region);
 
   const Region& region() const { return region_; }
@@ -83,6 +89,7 @@ class LockTable {
   uint64_t next_ticket() const { return shared_.tickets.load() + 1; }
   NumberCounters& counters() const { return shared_.counters; }
   HostRemainders& remainders() const { return shared_.remainders; }
+  Line& line() const { return shared_.line; }
   LockSeat& seat(uint32_t index) const { return seats_[index % seats_.size()]; }
   uint32_t seat_count() const { return static_cast<uint32_t>(seats_.size()); }
 
@@ -113,6 +120,7 @@ class LockTable {
     Contests contests;
     NumberCounters counters;
     HostRemainders remainders;
+    Line line;
   };
 
   void set_taken(uint32_t seat, bool is_taken) const;
