@@ -14,7 +14,7 @@ constexpr Nanos ticket_patience = 30 * platform::millisecond;
 constexpr int woken_at_a_standstill = 16;
 // And more, while anyone waits for zeros, a checkpoint or an exclusive transaction. Those in front are then probably doing so too.
 constexpr Nanos ticket_patience_with_waiters = 700 * platform::millisecond;
-constexpr Nanos nap_per_place = 400 * platform::microsecond;
+constexpr Nanos nap_per_place = 1600 * platform::microsecond;
 
 }  // namespace
 
@@ -38,17 +38,20 @@ uint64_t TicketQueue::places_ahead() const {
   return place_ + 1 - std::min(state_.counted.load() + admitted_max, place_ + 1);
 }
 
-// Naps are of random length, so that some waiter looks soon, however the crowd came.
+// Naps are of random length, so that some waiter looks soon, however the crowd came. Each look is dear, since it finds the caches cold.
+// So one who has seen the queue move sleeps longer.
 void TicketQueue::await(const Deadline& deadline) {
-  const Deadline share = deadline.for_step(deadline.left() / 2);
+  Deadline share = deadline.for_step(deadline.left() / 2);
   Waiter waiter(state_.seat_of(place_).bell, state_.wakings);
   while (places_ahead() != 0 && !share.passed()) {
     if (deadline.interrupted()) leave();
     deadline.check_interrupted(region_.path(), "its turn among a crowd of commits");
+    const uint64_t ahead = places_ahead(), spread = ahead * nap_per_place + 1;
     reached("commit.awaits_admission");
-    const uint64_t spread = places_ahead() * nap_per_place + 1;
+    share.allow_long_naps(was_moving_);
     waiter.sleep(ticket_patience + static_cast<Nanos>(checksum(bytes_of(platform::now()), place_) % spread),
                  share);
+    was_moving_ = places_ahead() < ahead;
     if (places_ahead() != 0 && is_first_to_see_standstill()) write_off_the_front();
   }
 }

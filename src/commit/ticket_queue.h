@@ -34,6 +34,7 @@ class TicketQueue {
   const Region& region_;
   TicketQueueState& state_;
   std::optional<uint64_t> ticket_;
+  bool was_moving_ = false;  // during this lane's last nap, in this wait or an earlier one
   uint64_t place_ =
       0;  // the ticket that a whole window admits at the same moment, and whose bell this one shares
 };

@@ -67,8 +67,11 @@ class Deadline {
     return std::max<platform::Nanos>(std::min(end_, limit_) - platform::now(), 0);
   }
   // How long to sleep before the next check, given the longest that the caller wants.
-  platform::Nanos nap(platform::Nanos longest) const {
-    return std::min({longest, left(), 100 * platform::millisecond});
+  platform::Nanos nap(platform::Nanos longest) const { return std::min({longest, left(), nap_max_}); }
+  // For a sleeper who is sure to be woken, unless something has gone wrong. A call that can be interrupted keeps its short naps.
+  void allow_long_naps(bool allows) {
+    const std::function<bool()>* const ask = whole_call().interrupted_;
+    nap_max_ = allows && (ask == nullptr || !*ask) ? long_nap_max : usual_nap_max;
   }
 
   bool passed() const {
@@ -120,6 +123,8 @@ class Deadline {
 
  private:
   static constexpr platform::Nanos setbacks_min = 8;
+  static constexpr platform::Nanos usual_nap_max = 100 * platform::millisecond;
+  static constexpr platform::Nanos long_nap_max = 400 * platform::millisecond;
 
   const Deadline& whole_call() const { return call_ != nullptr ? call_->whole_call() : *this; }
 
@@ -136,6 +141,7 @@ class Deadline {
   platform::Nanos timeout_;
   mutable platform::Nanos end_;
   platform::Nanos limit_ = forever;
+  platform::Nanos nap_max_ = usual_nap_max;
   mutable const std::function<std::chrono::nanoseconds()>* more_time_ = nullptr;
   const std::function<bool()>* interrupted_;
   const Deadline* call_ = nullptr;

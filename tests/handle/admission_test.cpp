@@ -70,6 +70,32 @@ TEST_F(Crowd, ThousandsWhoStopInTheQueueHoldUpOneCommitAndNoMore) {
   EXPECT_EQ(steps_, 1);
 }
 
+// The queue moves by one at each look. So far back, hardly any nap is drawn shorter than the longest. A busy machine only lengthens them.
+TEST_F(Crowd, OneWhoIsFarBackInAQueueThatMovesSeldomLooks) {
+  constexpr uint64_t looks = 4;
+  TicketQueueState& state = region_->admission.single;
+  state.tickets.fetch_add(uint64_t{1} << 32);
+  uint64_t looked = 0;
+  instrumented::on_step([&](std::string_view step) {
+    if (step != "commit.awaits_admission") return;
+    if (++looked > looks) throw std::runtime_error("enough");
+    state.counted.fetch_add(1);
+  });
+  TicketQueue queue(region_, state);
+  ASSERT_TRUE(queue.enter());
+  const platform::Nanos began = platform::now();
+  EXPECT_THROW(queue.await(Deadline(Deadline::forever)), std::runtime_error);
+  EXPECT_GE(platform::now() - began, (looks - 1) * 300 * platform::millisecond);
+}
+
+TEST(Deadline, ACallThatCanBeInterruptedTakesNoLongNap) {
+  const std::function<bool()> never = [] { return false; };
+  const Deadline call(Deadline::forever, &never);
+  Deadline step = call.for_step(Deadline::forever);
+  step.allow_long_naps(true);
+  EXPECT_EQ(step.nap(Deadline::forever), call.nap(Deadline::forever));
+}
+
 TEST_F(Crowd, OneWhoWaitsForAnExclusiveTransactionKeepsItsTicket) {
   Committer& holder = lanes_.back()->committer();
   commit(*lanes_.back(), Deadline(Deadline::forever));
