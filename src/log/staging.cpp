@@ -10,7 +10,6 @@ namespace wharf {
 namespace {
 
 constexpr uint64_t size_bits_mask = 63;
-constexpr uint32_t smallest_pages = 8;    // for commits
 constexpr uint32_t smallest_bytes = 512;  // for a few roots and openings
 // Of the log's cap. Widening only saves a wait, so it must not take the room that commits cannot do without.
 constexpr uint32_t widening_share = 8;
@@ -137,7 +136,7 @@ bool Staging::widen(uint64_t bytes_max) {
 std::optional<StagedAt> Staging::find_room(uint32_t bytes, Room room) {
   hold_buffer();
   const uint32_t size =
-      std::max(bytes, room == Room::for_commits ? smallest_pages * region_.page_bytes() : smallest_bytes);
+      std::max(bytes, room == Room::for_commits ? region_.usual_staging_bytes() : smallest_bytes);
   if (size > end_ - begin_ && !(region_.is_large_buffer(size) && trade_with_free_slot(size))) grow(size);
   if (!outgrown_.empty()) give_back_outgrown();
   const LogPosition durable = region_->flush.durable.load();

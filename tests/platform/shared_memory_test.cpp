@@ -90,20 +90,40 @@ uint64_t huge_kibibytes() {
   return size;
 }
 
+bool makes_huge_pages() {
+  constexpr int collapse = 25;
+  const platform::File file = platform::File::anonymous("probe");
+  file.allocate(0, 2 << 20);
+  const platform::Mapping probe = file.map(2 << 20, platform::Access::write);
+  return madvise(probe.data(), probe.size(), collapse) == 0;
+}
+
 TEST_F(SharedMemory, ALargeDatabasesIndexComesToLieInHugePages) {
-  {
-    constexpr int collapse = 25;
-    const platform::File file = platform::File::anonymous("probe");
-    file.allocate(0, 2 << 20);
-    const platform::Mapping probe = file.map(2 << 20, platform::Access::write);
-    if (madvise(probe.data(), probe.size(), collapse) != 0) GTEST_SKIP() << "this kernel makes no such page";
-  }
+  if (!makes_huge_pages()) GTEST_SKIP() << "this kernel makes no such page";
   put_rows(Database::open(path_), "t", rows_);
   fs::resize_file(path_, 1 << 30);
   instrumented::always_choose("tend.often");
   Database database = Database::open(path_);
   EXPECT_TRUE(
       eventually([&] { return contents_of(database.snapshot())["t"] == rows_ && huge_kibibytes() != 0; }));
+}
+
+// The kernel may refuse one huge page for the moment, so the crowd is large enough for several.
+TEST_F(SharedMemory, ACrowdsBuffersLieInHugePagesWhichReadersDoNotPayFor) {
+  if (!makes_huge_pages()) GTEST_SKIP() << "this kernel makes no such page";
+  constexpr uint64_t crowd = 100;
+  Database first = Database::open(path_);
+  put_rows(first, "t", {{key_of(0), "value"}});
+  const uint64_t before = bytes_charged();
+  std::vector<Database> handles;
+  while (handles.size() < crowd) handles.push_back(Database::open(path_, {.read_only = true}));
+  EXPECT_LT(bytes_charged(), before + (2 << 20));
+  handles.clear();
+  while (handles.size() < crowd) handles.push_back(Database::open(path_));
+  for (uint64_t index = 0; index < crowd; ++index) put_rows(handles[index], "t", {{key_of(index), "value"}});
+  EXPECT_NE(huge_kibibytes(), 0U);
+  EXPECT_LT(bytes_charged(), before + (10 << 20));
+  EXPECT_EQ(contents_of(first.snapshot())["t"].size(), crowd);
 }
 
 // Only the mappings of the files can fault now.

@@ -71,8 +71,9 @@ struct alignas(128) HandleState {
   Atomic<uint32_t> incarnations;
   Atomic<uint32_t> slot_count;  // slots ever used
   Atomic<uint32_t> next_slot_to_probe;
-  Atomic<uint64_t> staging_bytes;  // of addresses handed out so far; never taken back
-  Atomic<uint64_t> huge_pages;     // raised before each is made, so a death leaves one in small pages
+  Atomic<uint64_t> staging_bytes;     // of addresses handed out so far; never taken back
+  Atomic<uint64_t> huge_pages;        // raised before each is made, so a death leaves one in small pages
+  Atomic<uint64_t> huge_staging_end;  // likewise, of those for staging buffers, in the whole memory
   // handle/maintenance.h. Each is 0, or the date at which its holder last made a round.
   std::array<Atomic<uint64_t>, 4> maintenance_posts;
   Atomic<uint32_t> maintenance_wakings;  // of those who hold none
