@@ -74,7 +74,9 @@ A large commit got one chunk through between two exclusive transactions, and que
 | Respites that grow with each wait | Any commit would end in time, but the last in a long line could starve instead |
 | A respite as long as the last hold, which ends after 50 ms with no chunk | Chosen. Each side gets half of the time. A commit whose own work takes longer than its timeout can still give `busy` beside a line that never ends |
 
-Only the last was built. These are single runs of a commit of 60 MB beside four programs that take turns, in memory on a busy machine.
+Only the last was built. At first only those 50 ms withdrew the request, so among shorter turns it stood for good and halved their rate. A respite that goes unused now withdraws it too.
+
+These are single runs of a commit of 60 MB beside four programs that take turns, in memory on a busy machine.
 
 | each turn takes | before | after |
 |---|---|---|

@@ -245,7 +245,8 @@ void ExclusiveGate::ask_for_respite(const Region& region) {
 // Each look counts as a taking, so that the line knows its front to be alive.
 void ExclusiveGate::make_way_for_long_work(const Deadline& deadline) {
   GateState& gate = region_->gate;
-  if (gate.respite_steps.load() == 0) return;
+  const uint64_t first_steps = gate.respite_steps.load();
+  if (first_steps == 0) return;
   const Deadline respite(std::min(static_cast<Nanos>(gate.last_hold.get()), deadline.left() / 2));
   for (Sighting sighting; !respite.passed() && gate.holder.load() == 0 && !deadline.interrupted();) {
     const uint64_t steps = gate.respite_steps.load();
@@ -257,6 +258,7 @@ void ExclusiveGate::make_way_for_long_work(const Deadline& deadline) {
     gate.takings.fetch_add(1);
     platform::sleep_for(respite.nap(respite_nap));
   }
+  gate.respite_steps.compare_exchange(first_steps, 0);  // it went unused. Work that goes on asks again
 }
 
 void ExclusiveGate::stop_waiting() noexcept {

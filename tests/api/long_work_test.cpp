@@ -62,5 +62,13 @@ TEST_F(LongWork, OnceHeldUpItGetsARespiteButOnlyWhileItGoesOn) {
   EXPECT_TRUE(gave_way);
 }
 
+TEST_F(LongWork, RespitesEndWithItHoweverShortTheyAre) {
+  const Region& region = Database::State::engine_behind(db()).handle().log().region();
+  region->gate.last_hold.set(platform::millisecond);
+  ExclusiveGate::ask_for_respite(region);
+  db().begin_exclusive().rollback();
+  EXPECT_EQ(region->gate.respite_steps.load(), 0);
+}
+
 }  // namespace
 }  // namespace wharf::test
