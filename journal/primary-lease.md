@@ -29,6 +29,9 @@ Onlookers cannot see that word, and a paused relay keeps its lock. So the lock's
 `lease.pml` holds in 4,214 states with a lease of 5 ticks, and in 41,399 with 10. It finds each of its seven mistakes.
 The simulator draws leases from 20 ms, so that its pauses and kills outlast them, and fails if a write that began after one is confirmed. The planted bug is `lease_never_ends`. It still does not run a promotion's roll call, which `Promotion.Finds…` do on real processes.
 
+Older tests used a primary for a few seconds after its relay had stopped, and would have failed only under load. A trial build that slept for a whole lease after each stop found them.
+They now call `keep_lease`, which stands for a relay that is cut off, and keep their assertions. `ReturningPrimary.GoesOnOnceEveryStandbyAnswers…` no longer kills the primary's own relay, which is the promise that was given up.
+
 ## The costs
 
 - Commits and fresh reads stop 4 to 5 s after the primary's relay does. They come back only once it runs and every listed host has answered or is removed. So remove a lost primary after a failover, or the next long stall of the new one's relay needs an operator.
@@ -40,4 +43,4 @@ The simulator draws leases from 20 ms, so that its pauses and kills outlast them
 ## What is left
 
 A primary whose relay runs, but is cut off, [cannot know](limits.md#a-lagging-primary-is-replaced-while-nobody-can-reach-it). Nor can a machine whose clock stood still while it was frozen, for the rest of its lease.
-Both hosts need 0.9.1. A call that began before the lease ended may return after the promotion, and its commit is among those whose loss the operator accepted.
+A program in a time namespace needs `/proc` to learn the host's uptime. Both hosts need 0.9.1. A call that began before the lease ended may return after the promotion, and its commit is among those whose loss the operator accepted.

@@ -16,6 +16,9 @@ A recovered end was passed over since a power cut may have cut the file short th
 `sync_allocation` syncs twice with no new allocation, since the first failure may be another's. If it was the allocation's own, a journalling file system has stopped and the second fails too; without a journal the room can be lost at a power cut.
 A directory's sync has nothing that could be written again.
 
-**Left.** An end that a power cut did cut short is noted only by the next commit. A process of an earlier release can still take a lost note for synced.
+**An end that a power cut did cut short** was noted only by the next commit, until 0.9.1. But the recovery stores the tail's second copy further on, so the file no longer ends there. It is now noted too, unless that write failed.
+`Idle.AnEndAtWhichAPowerCutShortenedTheLogIsNotedToo` was seen to fail without that.
+
+**Left.** A process of an earlier release can still take a lost note for synced.
 
 **Tests.** `FailingDisk.ANoteThatWasNotStoredIsWrittenAgain`, `Idle.CommitsThatARecoveryFoundAreNoted`.

@@ -8,5 +8,5 @@ Also `emptied-log-passes-when-a-segment-opens`. Found by a tester, which is a mo
   restores, and the newest header, which that very flush had written.
 - **Fix:** a transaction that wrote nothing, and a close, get past the damage first or fail. A read-only handle cannot, so it reads the log as a recovery would, and says that it does not know if that fails. A flush that opens a segment also checks the header of the one before.
 - **Cost:** one small read for each segment.
-- **Left:** a snapshot shows such a commit, since reads must go on so that the rows can be saved.
+- **Left:** a local read shows such a commit, since the rows must be saved. A plain snapshot of the process that is in doubt is refused, as a trial on 0.9.1 showed.
 - **Tests:** `LostLog.LetsNoLaterCommitBeConfirmedThroughARetryAReaderOrAClose`, `LogDamage.AnEmptiedLogIsNoticedByTheFlushThatOpensASegment`.

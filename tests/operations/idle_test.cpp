@@ -8,6 +8,7 @@
 #include "base/bytes.h"
 #include "files/file_header.h"
 #include "handle/handle.h"
+#include "log/scanner.h"
 #include "log/second_copy.h"
 #include "operations/fixture.h"
 
@@ -82,6 +83,27 @@ TEST_F(Idle, CommitsThatARecoveryFoundAreNoted) {
   crash_after(path_, {}, [&](Database& database) { put_each(database, rows_); });
   instrumented::always_choose("tend.often");
   Database reader = Database::open(path_, {.read_only = true});
+  EXPECT_TRUE(comes_to_note_everything(reader));
+}
+
+TEST_F(Idle, AnEndAtWhichAPowerCutShortenedTheLogIsNotedToo) {
+  instrumented::always_choose(nullptr);
+  crash_after(path_, {}, [&](Database& database) { put_each(database, rows_); });
+  crash_after(path_, {}, [&](Database& database) {
+    instrumented::on_step([](std::string_view step) {
+      if (step == "flush.before_sync") _exit(0);
+    });
+    put_rows(database, "t", {{"key", "value"}});
+  });
+  const uint32_t segment_bytes = Geometry().segment_bytes;
+  const LogSurvey survey(platform::File::open(log_, platform::Access::read).value(), segment_bytes,
+                         std::nullopt, no_position);
+  fs::resize_file(log_,
+                  segment_offset(survey.headers.rbegin()->second.segment, segment_bytes) + cache_page_bytes);
+  ASSERT_GT(survey.headers.rbegin()->first, generation_of(note()));
+  instrumented::always_choose("tend.often");
+  Database reader = Database::open(path_, {.read_only = true});
+  ASSERT_EQ(generation_of(LogPosition{reader.stats().durable}), survey.headers.rbegin()->first);
   EXPECT_TRUE(comes_to_note_everything(reader));
 }
 
