@@ -90,10 +90,10 @@ a timeout, which is about a gigabyte on a cloud disk. An allowance for each byte
 
 ## Polls that back off
 
-Some news rings no bell: the end of a failover or a rewrite, a free seat at the locks, and the first runs of a kind of transaction. Those waits napped for 0.2 or 1 ms. `Backoff` naps for an eighth of the wait so far, so a wait of a second
+Some news rings no bell: the end of a failover or a rewrite, the return of an onlooker's relay, a free seat at the locks, and the first runs of a kind of transaction. Those waits napped for 0.2 to 2 ms. `Backoff` naps for an eighth of the wait so far, so a wait of a second
 looks about 50 times and not 1,000. It needs no shared word.
 
-700 Python processes that count in 20 rows of SQL, on four cores of a busy machine, for 4 s, by turns. The later build also has others' changes of the same hour. The waits of a failover and a rewrite were not timed.
+700 Python processes that count in 20 rows of SQL, on four cores of a busy machine, for 4 s, by turns. The later build also has others' changes of the same hour. The waits of a failover, a rewrite and an onlooker were not timed.
 
 | | before | after |
 |---|---|---|
