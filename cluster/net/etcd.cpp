@@ -260,10 +260,15 @@ void Etcd::post(std::string transaction, bool surveys, Clock::time_point awaits_
   plan_repeat();
 }
 
+bool Etcd::Survey::has_heard(const Route& route) const {
+  const auto found = replies.find(route);
+  return found != replies.end() && (found->second.answer.stored || found->second.answer.is_absent);
+}
+
 void Etcd::repeat() {
   if (survey_) {
     for (const Route& route : survey_->routes) {
-      if (!survey_->replies.contains(route)) try_repeat_to(route);
+      if (!survey_->has_heard(route)) try_repeat_to(route);
     }
   } else {
     Route route = attempts_.back().route;
@@ -304,7 +309,7 @@ std::optional<EtcdAnswer> Etcd::take_answer() {
     Reply reply = reply_to(*attempt, done->data.result);
     if (reply.answer.stored) answer_time_ = Clock::now() - attempt->sent_at;
     if (survey_) {
-      survey_->replies.emplace(attempt->route, std::move(reply));
+      if (!survey_->has_heard(attempt->route)) survey_->replies[attempt->route] = std::move(reply);
     } else if (EtcdAnswer judged = judge(attempt->route, std::move(reply));
                judged.stored || attempt == attempts_.begin()) {
       answer = std::move(judged);

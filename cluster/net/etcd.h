@@ -105,6 +105,8 @@ class Etcd {
     std::vector<Route> routes;
     std::map<Route, Reply> replies;
     Clock::time_point ends_at = Clock::time_point::max();
+
+    bool has_heard(const Route& route) const;  // of a record, or that there is none
   };
 
   std::vector<Route> routes();

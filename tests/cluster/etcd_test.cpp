@@ -99,6 +99,24 @@ TEST(Etcd, ARelayDoesNotWaitOutAFrozenMember) {
   EXPECT_TRUE(etcd.read().record == founded());  // from the member that answered
 }
 
+TEST(Etcd, ASurveyAsksAgainAMemberThatFailedWhileAnotherIsFrozen) {
+  EtcdServer server;
+  Etcd(server.options(), "yard").create(founded());
+  server.kill();
+  const Port port;
+  const Descriptor frozen = listen_on(port.address());
+  Etcd etcd({.endpoints = {"http://" + port.address(), server.options().endpoints.front()},
+             .timeout = std::chrono::hours(1)},
+            "yard");
+  etcd.start({});
+  for (int tenths = 0; tenths < 5; ++tenths, std::this_thread::sleep_for(std::chrono::milliseconds(100)))
+    ASSERT_FALSE(etcd.take_answer());
+  server.start();
+  std::optional<EtcdAnswer> answer;
+  await("an answer", [&] { return (answer = etcd.take_answer()).has_value(); });
+  EXPECT_TRUE(answer.value().stored);
+}
+
 // The loop that calls these also carries every commit to the standbys.
 TEST(Etcd, ARelayDoesNotWaitOutASilentNameServerAndUsesItsLateAnswer) {
   const EtcdServer server;
