@@ -132,7 +132,8 @@ TEST_F(LostEtcd, AHostThatIsCutOffForksAndTheTwoAreNeverMixed) {
 }
 
 TEST_F(LostEtcd, AForkHasTheCommitsThatWereStoredAndNotKnownToBeConfirmed) {
-  for (Site* host : {&b_, &c_}) host->kill();
+  // A primary with no link and no record may give up its office at once, so the commit must come first.
+  for (Site* host : {&b_, &c_}) host->signal(SIGSTOP);
   await("a commit in doubt", [&] {
     const auto write = [&] {
       Database::open(a_.path(), {.timeout = std::chrono::seconds(1)}).update([](Transaction& writes) {
@@ -141,6 +142,7 @@ TEST_F(LostEtcd, AForkHasTheCommitsThatWereStoredAndNotKnownToBeConfirmed) {
     };
     return caught(write, Errc::outcome_unknown, Errc::busy).value().code() == Errc::outcome_unknown;
   });
+  for (Site* host : {&b_, &c_}) host->kill();
   a_.expect_command({"promote", "--accept-loss"}, 0, "has the new id");
   EXPECT_EQ(tables_of(a_), (Words{"first", "tail"}));
 }
