@@ -11,7 +11,7 @@ namespace wharf {
 namespace {
 
 TEST(CacheMemory, ACacheInSteadyUseMovesToOneHugePageWithAllItsPagesOnceNoneIsPinned) {
-  constexpr PageId first = 10, count = 300;
+  constexpr PageId first = 10, count = 440;  // enough for any handle to move
   constexpr uintptr_t huge_page_bytes = 2 << 20;
   const test::TempDir directory;
   Handle handle(directory.file(), {});
@@ -33,11 +33,11 @@ TEST(CacheMemory, ACacheInSteadyUseMovesToOneHugePageWithAllItsPagesOnceNoneIsPi
     return addresses;
   };
 
-  const auto scattered = read(count - 50);
+  const auto scattered = read(count - 20);
   {
     const PageRef pinned(cache.read(first, handle.ordered(), false));
     cache.prepare_memory();
-    EXPECT_EQ(read(count - 50), scattered);
+    EXPECT_EQ(read(count - 20), scattered);
   }
   read(count);
   cache.prepare_memory();
