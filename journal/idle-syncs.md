@@ -41,3 +41,48 @@ These were timed on ten Intel cores in memory, at 23,000 a second, on a busy gue
 | Each waiter wakes by its own timer, so that no waker is needed | The writers took 433 to come back in place of 360. The kernel then never moves them apart, and the fullest core had 6.0 in place of 5.0 |
 | A waiter reads the pages of its last transaction again while it spins | The next transaction took 37 in place of 38 |
 | The quick disk's second thread, which spins throughout | Nothing. By our reading it found the core shared, by the database's own writers, so that the flush thread never came |
+
+## What stands in the way on the cloud volume
+
+Of the cycle's 1,322, the sync is 1,037 and the flush thread's own work is 25. The rest is the return of 25 queued writers. They run on only 16 of the 32 cores, three deep on the fullest, at about 80 for each layer.
+The guest's kernel is booted with `sched_vcpu_pack=15`, which may be why. No other kernel was timed.
+
+A session's first 0.15 s still has a p99 of 22 to 35. The first commits wait 10 ms for the in-use mark's syncs, and cold transactions then take 80 to 130 in place of 65. Neither was shortened.
+These runs are at S=1. At S=40 the checkpoints bring 0.9.0 to 2,900 of the volume's 3,000 requests a second, and a shorter cycle adds about 100.
+
+## The roofline of a quick flush
+
+A small program in the trial makes durable writes of two copies as the flush thread does, on the interrupts' core. Each is two writes and one flush of the disk's cache, and three or four in a hundred also store the inode.
+The writes go out together, so a cycle is two round trips. The second cannot start before the first has ended, since a flush of the cache covers only writes that have ended. Means, of one run each:
+
+| | between flushes | copying | sending | until they end | the sync | the cycle |
+|---|--:|--:|--:|--:|--:|--:|
+| the program, one copy of 4 KiB | | 4 | 23 | 42 | 64 | 133 |
+| two copies of 4 KiB | | 6 | 22 | 48 | 57 | 134 |
+| **the main job** | 7 | 14 | 29 | 54 | 69 | **176** |
+| the same with no look at the files | 7 | 14 | 30 | 52 | 69 | 175 |
+| the program, two copies of 16 KiB | | 15 | 30 | 65 | 68 | 178 |
+| **48 saturated writers,** on another guest | 8 | 24 | 36 | 68 | 80 | **221** |
+
+**So no whole step is left to remove.** The look and the call for the waker take 25, and are hidden behind the writes. Twice the floor [needs a cycle of 130](flush-budget.md#what-is-left), which is less than the program's.
+A saturated writer takes two cycles, so even the program's 178 would allow only 132,000 commits a second. Both aims are missed, and the main job's p99 is unchanged, at 1.11 against a floor of 0.39.
+
+## A crowd's sync
+
+With 200 saturated writers the part after the writes takes 355, and with 48 it takes 100. That is not the larger write, for which the program's is no longer. By `schedstat` the flush thread waits only 29 for a core.
+On the interrupts' core it is much shorter, so by our reading the flush thread had left that core to the crowd, and paid for wakes from one core to another. The rest was not explained. Turns were of 0.1 s.
+
+| thousands of commits a second; that part of the sync | 5 to 7% of steal | 11% | an overloaded host |
+|---|---|---|---|
+| as it is | 121; 355 | 115; 411 | 35; 1,455 |
+| it holds the interrupts' core, with precedence | 132; 230 | 125; 273 | 40; 1,000 |
+| the same with no precedence | | 123; 345 | 37; 1,196 |
+| its second thread does not count the crowd as another program | | | 31; 1,636 |
+| it wakes one waiter at once, and four more once the next write is sent | 125; 353 | 110; 447 | |
+
+**Holding the core gains 9% there, and is not in the engine.** It cost 48 saturated writers 3% and 6%, and on four cores took p99 at 25,000 a second from 3.0 to 11. At 100,000 a second it took p50 from 1.19 to 1.04, and p99 was noise.
+So it needs a rule for when, such as a flush of over one and a half waiters for each core, and no such rule was timed.
+
+Gathering all 48 saturated writers into one flush made 64,000 a second against 80,000. Waking them 70 earlier took 35 off their return, and left the rate as it was.
+
+Nothing was deleted. Without the rehearsal a saturated write on the cloud volume takes 44 in place of 29. Counting the writers again cost 1% when saturated, and its run at a fixed rate, [where it wins](last-to-come.md#counting-the-writers), was spoiled by the host.
