@@ -3,7 +3,7 @@
 **The problem.** On two cores the main job allows 80 µs of processor a commit, and at S=40 one takes 75 to 81. The aim was 50. **It is missed.**
 
 **What was chosen.** A writer's page cache moves into huge pages once it is in steady use, and the build puts the functions that commits run side by side.
-On an Intel guest the two take 9% off a committing thread's time.
+The two take 9% off a committing thread's time, on an Intel guest and on an EPYC one. On two or three cores the flush thread also wakes all its waiters itself, which makes 18% more commits when saturated.
 
 ## Why it is cold
 
@@ -33,12 +33,14 @@ Two copies of one build then agreed within 0.3% to 2%. Each build is a file of i
 | at S=19, after the first two: the whole heap in huge pages | 56.1; 57.7; 56.7 | 57.5; 57.7; 57.2 | nothing more |
 | likewise the shared memory's claims, diagnostics and staging buffers | 56.1; 57.7; 56.7 | 55.6; 56.7; 56.0 | 1.4% for up to 26 MB. Left out |
 
+On an idle EPYC guest, at S=10 on ext4, the two together took 80.6 and 79.5 to 73.3 and 72.8, and in another run 75.7 and 74.5 to 68.4 and 68.4.
+
 **My wrong guess** was that asking for the lines early would gain as much as in the small program. My first trial of huge pages showed a loss, since a forked worker's heap is copied in small pages.
 
 ## The cache
 
 The frames that a cache gets first hold the pages that every transaction reads, so later huge pages would not help. A huge page from the start would cost each small lane 2 MiB.
-So the cache copies itself once, when it has 700 KB and nothing is pinned, as a write transaction begins. It then grows a huge page at a time, also there, and so not in the turn. With the default size it stops at two, which hold 947 pages.
+So the cache copies itself once, as a write transaction begins, when it has from 0.7 to 1.7 MB and nothing is pinned. With one threshold, 47 new processes all moved within 100 ms, and their faults took 26 ms. It then grows a huge page at a time, also there, and so not in the turn. With the default size it stops at two, which hold 947 pages.
 A lane in a large crowd, or with a small `cache_pages`, never moves.
 
 ## The code
@@ -49,3 +51,48 @@ A lane in a large crowd, or with a small `cache_pages`, never moves.
 | an order given to the linker | It would not reach a program that links `libwharf.a` |
 | a build by a profile | It compiles twice and runs a workload, which `pip install` should not. It stays in `scripts/optimize` |
 | **rename the listed functions' sections to `.text.hot.*` after compiling** | The GNU linkers put those together in any program. A name that is out of date, or another linker, only loses the gain |
+
+Gets and a lone writer's commits in C++ were the same within their noise, as were Python's get, put, scan and commit. Python's get in a snapshot of its own took 1.25 to 1.30 µs against 1.17 to 1.25.
+Undoing the renaming did not bring that back, and other changes lay between the builds, so its cause is not known. SQL and C++'s scans were not timed.
+
+## Idle cores behind the chains
+
+With every writer backlogged, two cores were still idle for 12% to 22% of the time. The flush thread started [one chain of wakes for each core](scarce-cores.md), so only two of the released writers were ready at once.
+By my reading both often queued for the same core. Variants took turns every half second, and each figure is the median of its turns, in thousands of commits a second.
+
+| chains | 2 | 6 or 8 | 12 or 16 | wake all |
+|---|--:|--:|--:|--:|
+| EPYC, Linux 6.18, ext4 | 22.9 | 21.1 | 23.1 | **27.0** |
+| the same, offered 27,000 a second | 21.1 | 19.3 | 20.4 | **23.7** |
+| the same, saturated, on three cores with three chains | 26.1 | | 28.1 | **33.8** |
+| Intel, Linux 7.3, a shared disk | 25.6 | | 26.5 | **31.2** |
+| Intel, syncs of 0.2 ms, with no privilege | 23.2 | | | 24.3 |
+| the same beside two busy programs, with the privilege and without | 20.1; 17.8 | | | 20.4; 20.9 |
+| Intel, syncs of 1 ms | **19.8** | | 18.8 | 18.5 |
+
+So everyone is woken at once where there are under four cores, no quota, and flushes of under 0.6 ms. Spacings of 0.5 and 0.9 ms were no better than 0.7.
+The earlier trial had chains ahead, with a spacing of 0.4 ms, and I did not find out why.
+
+**What it costs.** The busiest writer makes about 18% more commits than the least, against 8%. With no privilege p99 was no better, and in one run beside busy programs it was 24 ms against 13. A quota was not timed.
+
+**Whole runs are far less clear.** On the Intel guest, at S=4 with faults, three runs with chains fell behind at 19,800 to 22,100 a second, and three without made 24,200 to 24,600.
+On the EPYC guest at S=10, p99 was 1,845 and 256 ms with chains, and 2,315 and 1,393 without, while a commit's processor time drifted between 72 and 92 µs.
+
+## What stands in the way
+
+At S=40 on the EPYC guest, with only the huge pages and the grouped code, three runs of 22 s had a p99 of 1,191, 98 and 822 ms, against 554, 390 and 1,124 without them. A commit took 76 to 79 µs in all six.
+Two cores that fall behind always take about that, since they are full. **So the rate is not yet known to hold there.** The last change was not run at that size.
+
+On the Intel guest, a saturated commit of 54 to 61 µs at S=8 to 19 has these parts.
+
+| | µs | why it is there |
+|---|--:|---|
+| a sleep and a wake | 11 | Each process has one commit in flight. The switch is 5, and the wake 2 to 3 |
+| building 1.9 pages from the files, with the report's | 10 | 4.5 to 6.5 calls of `pread`, mostly waits for the kernel's index and for the copy. A leaf and its branch are seldom read twice |
+| checkpoints | 6 | |
+| copying 6.5 pages, and checksums | 4 | 2.4 copies to edit, 2.4 from the hot pages, and 1.8 to them |
+| 33 readings of the clock | 1.8 | Most are in the wait for the flush. None was removed here |
+| the benchmark's own work | 4 | |
+| the rest of a transaction | 20 | Nothing in it takes 2 |
+
+The first second is a tail of its own. It had a p99 of 35 to 440 ms, which alone sets that of a run of under 100 s. On ext4 it has no one cause: faults, the log's zeros and the report's first sum add to cores that are nearly full.
