@@ -52,8 +52,8 @@ A lane in a large crowd, or with a small `cache_pages`, never moves.
 | a build by a profile | It compiles twice and runs a workload, which `pip install` should not. It stays in `scripts/optimize` |
 | **rename the listed functions' sections to `.text.hot.*` after compiling** | The GNU linkers put those together in any program. A name that is out of date, or another linker, only loses the gain |
 
-Gets and a lone writer's commits in C++ were the same within their noise, as were Python's get, put, scan and commit. Python's get in a snapshot of its own took 1.25 to 1.30 µs against 1.17 to 1.25.
-Undoing the renaming did not bring that back, and other changes lay between the builds, so its cause is not known. SQL and C++'s scans were not timed.
+Gets, scans and a lone writer's commits in C++ were the same within their noise, as were Python's get, put, scan and commit. Python's get in a snapshot of its own took 1.25 to 1.30 µs against 1.17 to 1.25.
+It runs the same instructions within 0.1%, and undoing the renaming did not bring the time back, so its cause is not known. SQL was not timed.
 
 ## Idle cores behind the chains
 
@@ -77,6 +77,16 @@ The earlier trial had chains ahead, with a spacing of 0.4 ms, and I did not find
 
 **Whole runs are far less clear.** On the Intel guest, at S=4 with faults, three runs with chains fell behind at 19,800 to 22,100 a second, and three without made 24,200 to 24,600.
 On the EPYC guest at S=10, p99 was 1,845 and 256 ms with chains, and 2,315 and 1,393 without, while a commit's processor time drifted between 72 and 92 µs.
+
+With all three changes and others', against 0.9.0, on the Intel guest while its other cores ran tests (S=4, faults, 12 s, in turn):
+
+| | 0.9.0 | now |
+|---|---|---|
+| p50, ms | 554; 195; 27 | 15; 2.7; 1.6 |
+| p99, ms | 1,141; 696; 319 | 369; 365; 107 |
+| processor time a commit, µs | 65; 58; 60 | 71; 66; 70 |
+
+So a commit took more processor time there, and not less. Writers that keep up also sleep until each arrival, and made 1.3 to 1.7 switches a commit against 1.2 to 1.3. How much of the rise that explains was not measured.
 
 ## What stands in the way
 
