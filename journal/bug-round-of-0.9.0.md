@@ -35,7 +35,7 @@ Six of the finds in the last four rows were regressions, and one of those lost u
 | `sim.regression.ARepairThatWasEvicted…` | [A free segment's start](bugs/free-segment-passes-for-a-lost-generation.md), met by a seed whose steps had moved | The engine was fixed |
 | `Copies.MissNoPage…`, `LargeCrowd.NapsLonger…`, `Compact.DroppedPages…` | Each test was wrong: it left a commit unconfirmed for a second, took a nap that a bell had ended for a short one, or copied during a checkpoint. The last two causes are from reading | The tests were mended |
 | `Forwarding.UpdatesOnBothHosts…` | An update on the primary now waits for that host's first channel, which the test could hold back | The fixture opens it first |
-| `DeltaBuffersInUse.Scattered…` | It passed its bound by 0.5% once, by about one segment of zeros. By inference the filler was late, so the checkpointing thread wrote them | Those are no longer counted |
+| `DeltaBuffersInUse.Scattered…` | It passed its bound by 0.5% once, by about one segment of zeros. By inference the filler was late, so the checkpointing thread wrote them | Those are no longer counted. [The cause was another](unsteady-tests-of-0.9.1.md) |
 | Two of `Unstored`, and `FailingDisk.AReaderThatCannotWrite…` | A page was written back before its disk failed. **The cause is not proved.** Programs under memory limits ran beside them, and their reclaim wakes the kernel's flushers for every disk | `Unstored` now dirties the page while the disk fails. Since 0.9.1 that test of `FailingDisk` does too. It had searched 40 MB of log between the write and the failure |
 | Those of `confined` | Their set-up searched the build's folder for the library, and failed when another test's folder vanished there | It copies from `lib` |
 | `HungryLane.NeverServesAKeptPage…` | A commit timed out waiting for its turn, once, with the shaker's sleeps and every unusual path on. It was [traced later](bugs/unusual-path-starves-a-new-epoch.md), to one of those paths | That path was mended in 0.9.1, and the test is unchanged |

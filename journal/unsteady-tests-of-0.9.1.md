@@ -1,0 +1,30 @@
+# The unsteady tests of 0.9.1
+
+**The problem.** Three tests of 0.9.0 failed with their files on ext4, where CI has them in memory. Several others had failed once, for causes that were only guessed. A model traced them, and judged the tests that other models changed meanwhile.
+
+## What failed
+
+| test | cause | done |
+|---|---|---|
+| `Idle.ADatabaseOfOneRow…` | [A recovery read the file's room twice](bugs/recovery-reads-a-files-room-twice.md) | The engine was fixed |
+| `command.maintenance` | [The handle's own checkpointer had the flush](bugs/own-checkpointer-leaves-a-hurried-commit-in-doubt.md) | The engine was fixed, for syncs of up to a second |
+| `Store.WithNoRoomToGrow…` | It makes 9,655 syncs, nearly all one after another, so its child's 60 s run out at about 6 ms each. It took 2 s in memory and 13 s on a busy ext4. No hang was seen in shaken runs, but the failure itself was not repeated | Nothing. It can still fail on a slow disk |
+| `HungryLane.NeverServes…` | [A test hook starved a new epoch](bugs/unusual-path-starves-a-new-epoch.md) | The hook was fixed |
+| `FailingDisk.AReaderThatCannotWrite…` | Its page was dirty while the test searched the log, so any write-back stored it. That was read, and not repeated | The disk now fails before the write. `TwoFailedFlushes…`, `ANoteThatWasNotStored…` and `AFailureInAnEarlierSession…` still have such a gap |
+| `DeltaBuffersInUse.Scattered…` | A checkpoint's step ends once it has worked for 20 ms, and each step writes about 22 KB of root and metadata. Under TSan on crowded cores, 17 of 24 runs passed the bound, by up to 11%. **The earlier guess, the log's zeros, was wrong:** those runs wrote none | The test turns that timer off. Its bound is unchanged |
+| Seed 53000002118 | [A full disk forgot an epoch](bugs/full-disk-forgets-a-fresh-tickets-epoch.md) | The engine and the checker were changed |
+| Seed 55100006439 | [An onlooker kept an old number](bugs/onlooker-skips-with-an-old-number.md) | The engine was fixed |
+
+After the first fix, 3,078 plain tests ran once on ext4, and none failed. That left out the simulators, the models, the fuzzers and the packages.
+
+## Tests that were changed
+
+| tests | verdict |
+|---|---|
+| `Frames.TheBytesChange…` | Stricter. It keeps the old hash, and adds one |
+| `LostEtcd.AForkHasTheCommits…` | As strict. It pauses the standbys before it kills them, and asserts the same |
+| `ReturningPrimary.GoesOnOnce…`, and `pass_roll_call` | **Looser, with the promise.** A lagging primary no longer goes on without its own relay. New tests demand that it stops then, and goes on with no standby |
+| `UsersMarks.AStrangerWhoTakesAMarksNames…` | It no longer expects a taken name to be reported, since the mark is now found under another. A new test demands that |
+| `Footprint.InALargeCrowdAHandleStartsToSweep…` | Replaced. Its successor bounds the threads that 60 writers start, which was its purpose. Nothing now pins how late a sweep must be before a newcomer takes it up |
+| `FlushThread`, `HotPagesTest`, `BareMajority`, and Level's chained batch | As strict or stricter. Only names, arguments or cases were added or changed |
+| `DeltaBuffersInUse.Scattered…`, two of `FailingDisk`, and the simulator's excuse for forgotten epochs | **Only their author has checked these** |
