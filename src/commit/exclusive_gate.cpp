@@ -42,6 +42,13 @@ void wake_sleepers(const Region& region) {
   Bell(region->gate.signal).ring();
 }
 
+// In all it lasts as long as the last hold, or half of the time that its giver had. The sighting times it across tries.
+Nanos respite_left(const GateState& gate, Sighting& sighting, const Deadline& whole_wait) {
+  const auto last_hold = static_cast<Nanos>(gate.last_hold.get());
+  const Nanos given = sighting.unchanged_for(last_hold, platform::now());
+  return std::max<Nanos>(std::min(last_hold - given, (whole_wait.left() - given) / 2), 0);
+}
+
 }  // namespace
 
 uint32_t HandleLivenessFutex::hold() {
@@ -82,11 +89,20 @@ void ExclusiveGate::take(std::optional<GatePlace>& place, const Deadline& deadli
     if (held_as_ == 0) liveness_futex_.release();
   });
   if (terms.is_tentative) outwaits_tentative_until_ = platform::now() + 2 * tentative_hold_max;
+  const auto is_respite_wanted = [&] { return region_->gate.respite_steps.load() != 0; };
   wait_in_line(place ? *place : place.emplace(region_), deadline, terms);
   do {
     wait_until_open(deadline);
     make_way_for_heir(deadline);
-    make_way_for_long_work(terms.whole_wait != nullptr ? *terms.whole_wait : deadline);
+    if (is_respite_wanted()) {
+      // One who cannot wait all at once gives it in pieces, each long enough to tell whether the work goes on.
+      const bool is_sliced = terms.whole_wait != nullptr;
+      const Nanos left =
+          respite_left(region_->gate, holder_sighting_, is_sliced ? *terms.whole_wait : deadline);
+      const bool is_cut = is_sliced && left > 2 * respite_silence_max;
+      make_way_for_long_work(deadline.for_step(is_cut ? respite_silence_max : left));
+      if (is_cut && is_respite_wanted()) fail(Errc::busy, region_.path(), "is giving long work a respite");
+    }
     region_->gate.takings.fetch_add(1);
   } while (!region_->gate.holder.compare_exchange(0, name));
   held_as_ = name;
@@ -242,13 +258,11 @@ void ExclusiveGate::ask_for_respite(const Region& region) {
   region->gate.respite_steps.fetch_add(1);
 }
 
-// Each look counts as a taking, so that the line knows its front to be alive.
+// Until the deadline at most. Each look counts as a taking, so that the line knows its front to be alive.
 void ExclusiveGate::make_way_for_long_work(const Deadline& deadline) {
   GateState& gate = region_->gate;
   const uint64_t first_steps = gate.respite_steps.load();
-  if (first_steps == 0) return;
-  const Deadline respite(std::min(static_cast<Nanos>(gate.last_hold.get()), deadline.left() / 2));
-  for (Sighting sighting; !respite.passed() && gate.holder.load() == 0 && !deadline.interrupted();) {
+  for (Sighting sighting; !deadline.passed() && gate.holder.load() == 0 && !deadline.interrupted();) {
     const uint64_t steps = gate.respite_steps.load();
     if (steps == 0 || sighting.unchanged_for(steps, platform::now()) >= respite_silence_max) {
       gate.respite_steps.compare_exchange(steps, 0);
@@ -256,7 +270,7 @@ void ExclusiveGate::make_way_for_long_work(const Deadline& deadline) {
     }
     reached("exclusive.gives_respite");
     gate.takings.fetch_add(1);
-    platform::sleep_for(respite.nap(respite_nap));
+    platform::sleep_for(deadline.nap(respite_nap));
   }
   gate.respite_steps.compare_exchange(first_steps, 0);  // it went unused. Work that goes on asks again
 }

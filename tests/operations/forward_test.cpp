@@ -3,6 +3,7 @@
 
 #include "api/for_bindings.h"
 #include "operations/fixture.h"
+#include "platform/instrumented/hooks.h"
 #include "support/error_of.h"
 #include "support/host_pair.h"
 #include "txn/engine.h"
@@ -337,6 +338,28 @@ TEST_F(Forwarding, ASlowBodyIsNotStarvedByThePrimarysWriters) {
   EXPECT_EQ(get(standby()), std::to_string(rivals + 1));
 }
 
+TEST_F(Forwarding, NorIsItByItsOwnHostsExclusiveTransactions) {
+  std::atomic<int> turns = 0;
+  const auto take_turns = [&](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); ++turns) {
+      Transaction turn = standby().begin_exclusive();
+      increment(turn);
+      turn.commit();
+    }
+  };
+  {
+    const std::jthread one(take_turns), another(take_turns);
+    ASSERT_TRUE(eventually([&] { return turns > 0; }));
+    int runs = 0;
+    standby().update([&](Transaction& writes) {
+      ASSERT_LT(++runs, 60);
+      increment(writes);
+      std::this_thread::sleep_for(30ms);
+    });
+  }
+  EXPECT_EQ(get(standby()), std::to_string(turns + 1));
+}
+
 TEST_F(Forwarding, NorIsOneThatTakesTheFirstRowOfAQueue) {
   constexpr uint64_t length = 20;
   put_rows(primary(), "jobs", numbered_rows(length, 1));
@@ -443,6 +466,21 @@ TEST_F(Line, ALoserDoesNotKeepTheRankOfAnOlderOneThatHasWon) {
   lose(quiet_, 0, 2);
   EXPECT_TRUE(quiet_.grant_turns(0));
   EXPECT_FALSE(crowded_.grant_turns(0));
+}
+
+TEST_F(Line, ATurnHoldsUpItsOwnHostsYoungerExclusiveTransactionsButNoChain) {
+  txn::ReadSet reads;
+  txn::WriteSet writes;
+  list_keys(reads, writes);
+  const auto waits = [&](const txn::WriteSet* with, uint64_t arrived_at) {
+    Claims::Cleared cleared;
+    return quiet_.must_wait(1, with, LogPosition{arrived_at}, cleared);
+  };
+  lose(quiet_, 0, 2);
+  EXPECT_TRUE(quiet_.grant_turns(0));
+  EXPECT_FALSE(waits(&writes, 3));
+  EXPECT_TRUE(waits(nullptr, 3));
+  EXPECT_FALSE(waits(nullptr, 1));
 }
 
 // Its worker may be dead, and then everybody waits for all of that time.
@@ -690,6 +728,46 @@ TEST_F(Forwarding, TheFeedHasTheSendersLabelAndNoReceipts) {
   ASSERT_TRUE(commit);
   EXPECT_EQ(commit->label, "gate 7");
   EXPECT_EQ(commit->point, sender.point_of(ticket));
+}
+
+// Long work on the primary, which makes a step whenever the giver of a respite looks.
+class Respite : public Forwarding {
+ protected:
+  void begin_long_work(platform::Nanos last_hold) {
+    instrumented::on_step([&region = region_, work = work_](std::string_view step) {
+      if (step != "exclusive.gives_respite" || work->has_ended) return;
+      ExclusiveGate::ask_for_respite(region);
+      ++work->steps;
+    });
+    region_->gate.last_hold.set(last_hold);
+    ExclusiveGate::ask_for_respite(region_);
+  }
+  void TearDown() override { instrumented::on_step(nullptr); }
+  bool was_found_idle() const { return region_->gate.respite_steps.load() == 0; }
+
+  struct Work {
+    std::atomic<int> steps = 0;
+    std::atomic<bool> has_ended = false;
+  };
+  const Region& region_ = handle_of(primary()).log().region();
+  const std::shared_ptr<Work> work_ = std::make_shared<Work>();
+};
+
+TEST_F(Respite, AStandbysCommitsPassItsExclusiveTransactionThatGivesOne) {
+  begin_long_work(Deadline::forever);
+  std::future<void> turn = std::async(std::launch::async, [&] { standby().begin_exclusive().rollback(); });
+  EXPECT_TRUE(eventually([&] { return work_->steps > 0 || was_found_idle(); }));
+  put(standby(), "k", "1");
+  // The respite lasts, unless its giver was paused for so long that it saw no step.
+  EXPECT_TRUE(region_->gate.last_hold.get() == Deadline::forever || was_found_idle());
+  work_->has_ended = true;
+  turn.get();
+}
+
+TEST_F(Respite, AStandbysIsNoLongerThanTheLastHold) {
+  begin_long_work(300 * platform::millisecond);
+  standby().begin_exclusive().rollback();
+  EXPECT_LT(work_->steps, 400);  // its giver naps for a millisecond after each look
 }
 
 class LargeForwarding : public Forwarding {

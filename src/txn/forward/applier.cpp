@@ -404,7 +404,7 @@ void Applier::Parts::look_at_waiters() {
   }
 }
 
-// In the order of their coming, but for those that wait for claims or are far back in the gate's line.
+// In the order of their coming, but for those that wait for claims, are far back in the gate's line, or wait out a respite.
 void Applier::Parts::run_jobs() {
   const auto is_holders = [&](const Job& job) {
     return job.state == Job::State::ready && job.terms.lock == lock_request && !job.is_lock();
@@ -418,9 +418,11 @@ void Applier::Parts::run_jobs() {
   }
   std::vector<Trial> trials;
   Job* next_lock = nullptr;
+  const Region& region = handle.log().region();
+  const bool is_respite = region->gate.respite_steps.load() != 0 && !ExclusiveGate::holder(region);
   for (Job& job : jobs) {
     if (job.state != Job::State::ready || (job.is_lock() && !job.place)) continue;
-    if (job.is_lock() && !job.place->is_near_front()) {
+    if (job.is_lock() && (is_respite || !job.place->is_near_front())) {
       if (next_lock == nullptr) next_lock = &job;
       continue;
     }

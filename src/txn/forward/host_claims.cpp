@@ -55,7 +55,8 @@ bool HostClaims::must_wait(uint32_t slot, const WriteSet* writes, LogPosition ar
     const Loser& loser = found->second;
     rank = std::min(rank, loser.group ? (*loser.group)->rank() : Claims::Rank{.began_at = loser.began_at});
   }
-  return claims_.has_elder_besides(own_seats(), writes, rank, cleared);
+  // The host's own requests join its losers' chain. Its exclusive transactions do not, and would spoil their turn.
+  return claims_.has_elder_besides(writes != nullptr ? own_seats() : 0, writes, rank, cleared);
 }
 
 // It has the loser's keys, but not yet its slot.
