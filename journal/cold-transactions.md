@@ -41,6 +41,8 @@ On an idle EPYC guest, at S=10 on ext4, the two together took 80.6 and 79.5 to 7
 
 The frames that a cache gets first hold the pages that every transaction reads, so later huge pages would not help. A huge page from the start would cost each small lane 2 MiB.
 So the cache copies itself once, as a write transaction begins, when it has from 0.7 to 1.7 MB and nothing is pinned. With one threshold, 47 new processes all moved within 100 ms, and their faults took 26 ms. It then grows a huge page at a time, also there, and so not in the turn. With the default size it stops at two, which hold 947 pages.
+A new huge page took from 0.5 to 2.5 ms in the Intel guest, by my reading because its host had taken the memory back. The second pages of 47 processes then cost 180 ms within one second.
+So in a crowd each lane first evicts up to 3,072 pages, by its incarnation. In one run after that, the worst second had 55 ms.
 A lane in a large crowd, or with a small `cache_pages`, never moves.
 
 ## The code
@@ -86,7 +88,9 @@ With all three changes and others', against 0.9.0, on the Intel guest while its 
 | p99, ms | 1,141; 696; 319 | 369; 365; 107 |
 | processor time a commit, µs | 65; 58; 60 | 71; 66; 70 |
 
-So a commit took more processor time there, and not less. Writers that keep up also sleep until each arrival, and made 1.3 to 1.7 switches a commit against 1.2 to 1.3. How much of the rise that explains was not measured.
+On tmpfs at S=8, saturated, they made 31,700, 27,700 and 28,900 a second against 32,600, 33,300 and 33,500. At 25,000 a second both took 60 to 62 µs there, and the first seconds gave both a p99 of 95 to 170 ms.
+
+So on the disk a commit took more processor time, and not less. Writers that keep up also sleep until each arrival, and made 1.3 to 1.7 switches a commit against 1.2 to 1.3. How much of the rise that explains was not measured.
 
 ## What stands in the way
 
