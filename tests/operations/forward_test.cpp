@@ -9,6 +9,7 @@
 #include "txn/engine.h"
 #include "txn/forward/digest.h"
 #include "txn/forward/host_claims.h"
+#include "txn/forward/outbox.h"
 #include "wharf/feed.h"
 #include "wharf/interactive.h"
 
@@ -599,6 +600,10 @@ TEST_F(Forwarding, EachExclusiveTransactionKeepsOnePlaceInThePrimarysLine) {
   const LineState& line = handle_of(primary()).log().region()->gate.line;
   std::optional<Transaction> holder = primary().begin_exclusive();
   const uint64_t before = line.tickets.load();
+  const auto lapses = std::make_shared<std::atomic<uint64_t>>();  // one who sleeps through its turn asks anew
+  instrumented::on_step([lapses](std::string_view step) {
+    if (step == "forward.evicts_lock") ++*lapses;
+  });
   std::array<std::future<void>, 4> waiters;
   for (std::future<void>& waiter : waiters) {
     waiter = std::async(std::launch::async, [&] {
@@ -611,8 +616,35 @@ TEST_F(Forwarding, EachExclusiveTransactionKeepsOnePlaceInThePrimarysLine) {
   std::this_thread::sleep_for(200ms);  // several of the applier's slices
   holder.reset();
   for (std::future<void>& waiter : waiters) waiter.get();
-  EXPECT_EQ(line.tickets.load(), before + waiters.size());
+  instrumented::on_step(nullptr);
+  EXPECT_EQ(line.tickets.load(), before + waiters.size() + *lapses);
   EXPECT_EQ(get(standby()), "4");
+}
+
+TEST_F(Forwarding, OneWhoIsPausedWhileItWaitsForTheGateDoesNotKeepIt) {
+  struct Steps {
+    std::atomic<bool> is_paused = false, is_granted = false, may_go_on = false;
+  };
+  const auto steps = std::make_shared<Steps>();
+  instrumented::on_step([steps, &region = handle_of(standby()).log().region()](std::string_view step) {
+    if (step == "forward.locked") steps->is_granted = true;
+    if (step == "forward.posted" && !steps->is_paused.exchange(true)) {
+      txn::forward::Outbox(region).tell_relay();  // as it would next
+      steps->may_go_on.wait(false);
+    }
+  });
+  std::future<void> waiter = std::async(std::launch::async, [&] {
+    Transaction turn = standby().begin_exclusive();
+    increment(turn);
+    turn.commit();
+  });
+  EXPECT_TRUE(eventually([&] { return steps->is_granted.load(); }));
+  EXPECT_NO_THROW(put(primary(), "k", "10"));
+  steps->may_go_on = true;
+  steps->may_go_on.notify_all();
+  waiter.get();
+  instrumented::on_step(nullptr);
+  EXPECT_EQ(get(standby()), "11");
 }
 
 TEST_F(Forwarding, AnExclusiveTransactionThatHasLostTheGateCommitsNothing) {

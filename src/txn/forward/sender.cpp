@@ -234,13 +234,14 @@ std::optional<Sent> send(Workspace& workspace, const Parcel& parcel, const Deadl
   }
 }
 
+// Every hold is tentative until its worker has heard of it, or one that is paused while it waits would keep the gate.
 void lock(Workspace& workspace, bool is_tentative, const Deadline& deadline) {
   const std::string& path = workspace.handle().path();
   for (;;) {
     workspace.end();
     Post post(workspace, deadline);
     const auto ask = [&](uint64_t number) {
-      post.cell().lock.store(number * 2 + (is_tentative ? 1 : 0));
+      post.cell().lock.store(number * 2 + 1);
       return true;
     };
     workspace.forwarding().lock = &post.cell().lock;
@@ -249,8 +250,9 @@ void lock(Workspace& workspace, bool is_tentative, const Deadline& deadline) {
     const ScopeExit finish([&]() noexcept { post.finish(); });  // it commits nothing
     std::optional<Answer> answer;
     post.await([&] { return (answer = post.answer()) || !post.has_link(); });
-    if (answer && answer->verdict.outcome == Outcome::done) return;
-    if (!answer) {
+    const bool was_granted = answer && answer->verdict.outcome == Outcome::done;
+    if (was_granted && (is_tentative || workspace.confirm_exclusive())) return;
+    if (!answer || was_granted) {
       deadline.check(path, "the cluster's primary to let an exclusive transaction begin");
       continue;
     }
