@@ -32,6 +32,17 @@ The imitated volume's syncs all take the same time. On one whose syncs vary by m
 **A session's first verdict** on its load counted from the machine's boot, so the flush thread came only with the second. And the typical flush grew from 0, so a slow disk seemed quick for its first seven. Both now start from the first flush.
 In one run each, the flush thread came after 22 ms in place of 37.
 
+## Whole runs
+
+These lasted 20 s from a new log, with no warm-up, and took turns. *Before* is the same build with these changes switched off. The floor's p99 was 5.7 to 5.9, and the processor time was level, at 183 to 190 a commit.
+
+| | p99 | that of the median second |
+|---|---|---|
+| before | 14.3; 15.1; 17.6, with 2% of steal | 13.4; 13.9; 16.9 |
+| **after** | **12.8; 12.8; 12.5** | 11.6; 12.2; 11.1 |
+
+**So whole runs still miss 12, narrowly.** An earlier set ran on a host that was far short of processors, with steal of 6% to 90%. There p99 was 149, 948 and 1,577 before, and 76, 1,292 and 3,355 after. Each followed its run's steal.
+
 ## What lost
 
 These were timed on ten Intel cores in memory, at 23,000 a second, on a busy guest.
