@@ -11,6 +11,8 @@ namespace {
 constexpr uint32_t rounds_max = 40;
 // For the short waits that the timeout does not cut: the turn, and the gaps between checkpoint steps.
 constexpr Nanos waiting_slack = 250 * millisecond;
+// A few processes cannot fill the queue for admission, so only dead tickets are ahead. Those are written off within a second.
+constexpr Nanos queueing_max = 3000 * millisecond;
 
 constexpr uint64_t writes_to_judge = 200;
 
@@ -77,7 +79,10 @@ bool Progress::has_cause_to_give_way(const Call& call) const {
 void Progress::at_step(std::string_view step) {
   if (world_.plan.request_time != 0) steps_.at_step(step);
   Call* call = current();
-  if (call == nullptr || call->committing == nullptr) return;
+  if (call == nullptr) return;
+  if (step == "commit.has_ticket") call->queued = 0;
+  call->is_queueing |= step == "commit.awaits_admission";
+  if (call->committing == nullptr) return;
   const size_t id = call->committing->id;
   if (step == "txn.chunk_ordered" || step == "batch.begins") {
     call->waited = 0;
@@ -97,6 +102,8 @@ void Progress::waited(Nanos time) {
   Call* call = current();
   if (call == nullptr) return;
   call->waited += time;
+  if (std::exchange(call->is_queueing, false) && (call->queued += time) > queueing_max)
+    world_.violate("one call has waited for admission for ", call->queued / millisecond, " ms");
   if (call->waited > world_.plan.options.timeout.count() * 3 / 2 + waiting_slack) {
     world_.violate("one call has waited for ", call->waited / millisecond, " ms, far past its timeout");
   }

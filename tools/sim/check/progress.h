@@ -56,8 +56,10 @@ class Progress {
     const Record* committing = nullptr;
     std::vector<const Record*> may_claim;
     bool claims_courses = false;
-    uint32_t rounds = 0;  // of the attempt
-    Nanos waited = 0;     // since its last chunk
+    uint32_t rounds = 0;       // of the attempt
+    Nanos waited = 0;          // since its last chunk
+    Nanos queued = 0;          // for admission, with its last ticket
+    bool is_queueing = false;  // in its next nap
   };
 
   Call* current();
