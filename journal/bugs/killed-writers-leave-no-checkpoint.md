@@ -5,6 +5,6 @@
 **Cause.** Only a commit started a handle's thread for sweeps. Each writer started one, and died before its first step. The idle handle never looked.
 
 **Fix.** The handles that tend the files once a second start that thread if a sweep is a quarter behind its schedule (`LogKeeper::see_to_late_sweep`). In a crowd those are the holders of the four posts.
-So a read-only handle with write access may now make checkpoints while it is open, and not only as the last to close.
+Read-only handles did so too at first. A tester (a model) then found that one under `ulimit -f` took its own limit for a full disk, and expired other processes' snapshots. So they are left out, and beside only those the log still grows to its cap.
 
-**Test.** `Footprint.AnIdleHandleMakesTheCheckpointsThatKilledWritersLeave`. Without the fix the sweep is still late after a minute.
+**Test.** `Footprint.AnIdleHandleMakesTheCheckpointsThatKilledWritersLeave`. Without the fix the sweep is still late after a minute. `Footprint.AReadOnlyHandleLeavesThoseCheckpointsAlone` shows the other half.

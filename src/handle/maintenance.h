@@ -31,8 +31,9 @@ namespace wharf {
 // Thread-safe.
 class Maintenance {
  public:
+  // `keeper` is null for a handle that only reads, since a limit on its files' size would pass for a full disk.
   Maintenance(const Log& log, const FileSet& files, Marks& marks, Handover& handover, Parking& parking,
-              LogKeeper& keeper);
+              LogKeeper* keeper);
   Maintenance(const Maintenance&) = delete;
   Maintenance& operator=(const Maintenance&) = delete;
   ~Maintenance() { stop(); }
@@ -64,7 +65,7 @@ class Maintenance {
   Marks& marks_;
   Handover& handover_;
   Parking& parking_;
-  LogKeeper& keeper_;
+  LogKeeper* keeper_;
   Atomic<uint32_t>* liveness_futex_ = nullptr;
   platform::Nanos period_;
   std::shared_ptr<Rota> rota_;  // from the start to the stop

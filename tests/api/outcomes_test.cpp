@@ -452,7 +452,7 @@ TEST_F(Outcome, AHandlesLastTicketIsConfirmedThoughAFullDiskHasForgottenItsEpoch
     }
     EXPECT_NO_THROW(database.wait(last));
     EXPECT_NO_THROW(EXPECT_TRUE(database.poll(Ticket{last.token})));
-    EXPECT_THAT([&] { database.point_of(last); }, FailsWith(Errc::outcome_unknown, "no longer known"));
+    EXPECT_THAT([&] { (void)database.point_of(last); }, FailsWith(Errc::outcome_unknown, "no longer known"));
   });
   EXPECT_TRUE(child.succeeds());
 }

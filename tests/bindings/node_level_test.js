@@ -34,7 +34,7 @@ test('a clear keeps the range that it was called with', async (t) => {
 });
 
 test('a chained batch keeps the bytes that each write was given, in a sublevel too', async (t) => {
-  const encodings = {keyEncoding: 'buffer', valueEncoding: 'buffer'};
+  const encodings = { keyEncoding: 'buffer', valueEncoding: 'buffer' };
   const root = new WharfLevel(join(folder, 'chained.db'), encodings);
   const outer = root.sublevel('outer', encodings);
   for (const level of [root, outer, outer.sublevel('inner', encodings)]) {
@@ -61,13 +61,15 @@ test('a key or a bound with half of a surrogate pair is refused', async (t) => {
       () => level.get(key),
       () => level.getMany([key]),
       () => level.has(key),
-      () => level.batch([{type: 'put', key, value: 'other'}]),
+      () => level.batch([{ type: 'put', key, value: 'other' }]),
       () => level.batch().del(key).write(),
-      () => level.clear({gte: key}),
-      () => level.keys({lte: key}).all(),
+      () => level.clear({ gte: key }),
+      () => level.keys({ lte: key }).all(),
     ];
     for (const call of calls) {
-      const error = await Promise.resolve().then(call).catch((thrown) => thrown);
+      const error = await Promise.resolve()
+        .then(call)
+        .catch((thrown) => thrown);
       t.match(String(error), /TypeError.*surrogate/, String(call));
     }
     t.same(await level.iterator().all(), [['\ufffd', 'kept']]);

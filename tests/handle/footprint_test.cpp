@@ -153,18 +153,12 @@ TEST_F(Footprint, InALargeCrowdAnotherHandleTakesOnTheWorkOnceTheDeputyIsIdle) {
   for (commits = 0; !looks(second);) ASSERT_LE(++commits, 2100);
 }
 
-TEST_F(Footprint, AnIdleHandleMakesTheCheckpointsThatKilledWritersLeave) {
-  const Options options{.geometry = {.segment_bytes = 256 << 10, .checkpoint_bytes = 256 << 10}};
-  test::Shared<Atomic<uint32_t>> is_open;
-  const test::Child idle([&] {
-    const Database database = Database::open(path_, options);
-    is_open->store(1);
-    for (;;) pause();
-  });
-  ASSERT_TRUE(test::eventually([&] { return is_open->load() != 0; }));
+const Options with_short_window{.geometry = {.segment_bytes = 256 << 10, .checkpoint_bytes = 256 << 10}};
+
+void commit_once_and_die_many_times(const std::string& path) {
   for (int writer = 0; writer < 40; ++writer) {
     test::Child child([&] {
-      Database database = Database::open(path_, options);
+      Database database = Database::open(path, with_short_window);
       database.update([&](Transaction& transaction) {
         transaction.put(transaction.create_table("t"), "key",
                         std::string(30'000, static_cast<char>(writer + 1)));
@@ -173,11 +167,46 @@ TEST_F(Footprint, AnIdleHandleMakesTheCheckpointsThatKilledWritersLeave) {
     });
     ASSERT_FALSE(child.succeeds());
   }
-  const Handle looker(path_, options);  // which tends nothing
+}
+
+TEST_F(Footprint, AnIdleHandleMakesTheCheckpointsThatKilledWritersLeave) {
+  test::Shared<Atomic<uint32_t>> is_open;
+  const test::Child idle([&] {
+    const Database database = Database::open(path_, with_short_window);
+    is_open->store(1);
+    for (;;) pause();
+  });
+  ASSERT_TRUE(test::eventually([&] { return is_open->load() != 0; }));
+  commit_once_and_die_many_times(path_);
+  const Handle looker(path_, with_short_window);  // which tends nothing
   EXPECT_TRUE(test::eventually([&] {
     const Load load = current_load(looker.log());
     return !is_late(load, pace(load));
   }));
+}
+
+TEST_F(Footprint, AReadOnlyHandleLeavesThoseCheckpointsAlone) {
+  struct Counts {
+    Atomic<uint32_t> is_open, rounds, sweeps;
+  };
+  test::Shared<Counts> counts;
+  ASSERT_TRUE(test::Child([&] { Database::open(path_, with_short_window).close(); }).succeeds());
+  const test::Child reader([&] {
+    instrumented::on_step([&](std::string_view step) {
+      if (step == "tend.round") counts->rounds.fetch_add(1);
+      if (step == "tend.finds_sweep_late") counts->sweeps.fetch_add(1);
+    });
+    Options options = with_short_window;
+    options.read_only = true;
+    const Database database = Database::open(path_, options);
+    counts->is_open.store(1);
+    for (;;) pause();
+  });
+  ASSERT_TRUE(test::eventually([&] { return counts->is_open.load() != 0; }));
+  commit_once_and_die_many_times(path_);
+  const uint32_t rounds = counts->rounds.load();
+  ASSERT_TRUE(test::eventually([&] { return counts->rounds.load() >= rounds + 2; }));
+  EXPECT_EQ(counts->sweeps.load(), 0U);
 }
 
 TEST_F(Footprint, InALargeCrowdALateSweepTakesPrecedence) {

@@ -10,7 +10,7 @@ const {
   AbstractSublevel,
 } = require('abstract-level');
 const { open } = require('./index');
-const {copyOf, intersect, keyAfter, toBuffer} = require('./ranges');
+const { copyOf, intersect, keyAfter, toBuffer } = require('./ranges');
 
 const bytesPerBatch = 1 << 20;
 
@@ -19,7 +19,9 @@ function boundsOf({ gt, gte, lt, lte }) {
   return [given(gte, toBuffer) ?? given(gt, keyAfter), given(lte, keyAfter) ?? given(lt, toBuffer)];
 }
 
-function inFormat(bytes, format) { return format === 'utf8' ? bytes?.toString() : bytes; }
+function inFormat(bytes, format) {
+  return format === 'utf8' ? bytes?.toString() : bytes;
+}
 
 class LevelSnapshot extends AbstractSnapshot {
   constructor(snapshot, options) {
@@ -42,7 +44,7 @@ class LevelIterator extends AbstractIterator {
   constructor(level, table, snapshot, options) {
     super(level, options);
     this.#table = table;
-    this.#options = {...options};
+    this.#options = { ...options };
     for (const name of ['gt', 'gte', 'lt', 'lte']) this.#options[name] = copyOf(options[name]);
     this.#snapshot = snapshot;
   }
@@ -86,7 +88,7 @@ class LevelIterator extends AbstractIterator {
     if (!this.#rows) this.#start(boundsOf(this.#options));
     const { done, value: row } = this.#rows.next();
     if (done) return undefined;
-    const {keys, values, keyEncoding, valueEncoding} = this.#options;
+    const { keys, values, keyEncoding, valueEncoding } = this.#options;
     const [key, value] = values ? row : [row, undefined];
     return [keys ? inFormat(key, keyEncoding) : undefined, inFormat(value, valueEncoding)];
   }
@@ -101,20 +103,26 @@ class LevelBatch extends AbstractChainedBatch {
   }
 
   _add(operation) {
-    this.#operations.push({...operation, key: copyOf(operation.key), value: copyOf(operation.value)});
+    this.#operations.push({ ...operation, key: copyOf(operation.key), value: copyOf(operation.value) });
   }
 
   _clear() {
     this.#operations = [];
   }
 
-  _write(options) { return this.db._batch(this.#operations, options); }
+  _write(options) {
+    return this.db._batch(this.#operations, options);
+  }
 }
 
 class Sublevel extends AbstractSublevel {
-  _chainedBatch() { return new LevelBatch(this); }
+  _chainedBatch() {
+    return new LevelBatch(this);
+  }
 
-  _sublevel(name, options) { return new Sublevel(this, name, options); }
+  _sublevel(name, options) {
+    return new Sublevel(this, name, options);
+  }
 }
 
 class WharfLevel extends AbstractLevel {
@@ -136,11 +144,11 @@ class WharfLevel extends AbstractLevel {
     ];
     // Strings come as they are, since abstract-level's conversion gives one key for all halves of surrogate pairs.
     super(
-        {
-          encodings: {buffer: true, utf8: true},
-          ...Object.fromEntries(supports.map((name) => [name, true])),
-        },
-        options,
+      {
+        encodings: { buffer: true, utf8: true },
+        ...Object.fromEntries(supports.map((name) => [name, true])),
+      },
+      options,
     );
     this.#location = location;
     this.#tableName = table;
@@ -169,7 +177,9 @@ class WharfLevel extends AbstractLevel {
     return this.#db.close();
   }
 
-  _getSync(key, options) { return this.#read(options, (snapshot) => this.#valueIn(snapshot, key, options)); }
+  _getSync(key, options) {
+    return this.#read(options, (snapshot) => this.#valueIn(snapshot, key, options));
+  }
 
   async _get(key, options) {
     return this._getSync(key, options);
@@ -213,7 +223,9 @@ class WharfLevel extends AbstractLevel {
     return new LevelBatch(this);
   }
 
-  _sublevel(name, options) { return new Sublevel(this, name, options); }
+  _sublevel(name, options) {
+    return new Sublevel(this, name, options);
+  }
 
   _clear(options) {
     const [begin, end] = boundsOf(options);
@@ -234,7 +246,9 @@ class WharfLevel extends AbstractLevel {
     return new LevelSnapshot(this.#db.snapshot(), options);
   }
 
-  #valueIn(snapshot, key, {valueEncoding}) { return inFormat(snapshot.get(this.#table, key), valueEncoding); }
+  #valueIn(snapshot, key, { valueEncoding }) {
+    return inFormat(snapshot.get(this.#table, key), valueEncoding);
+  }
 
   #read(options, work) {
     return options.snapshot ? work(options.snapshot.snapshot) : this.#db.read(work);
