@@ -41,12 +41,12 @@ struct Host {
   Ledger::State shown = 0;  // the newest that any of its readers saw, even before its disk was put back
 
   // The relay's.
-  bool listens = false;
   HostLinks links{};
   cluster::Status status{};
   cluster::Point confirmed{};
   cluster::Standing standing{};  // these two without a quorum
   bool may_be_promoted = false;
+  bool listens = false;
   Nanos tended_at = 0;  // these two outlast it
   bool lists_others = false;
   bool has_term_marks = false;  // for certain: no fault met the last relay that wrote them
