@@ -4,6 +4,8 @@
 #include "operations/fixture.h"
 #include "ops/watch/watch.h"
 #include "platform/file.h"
+#include "replica/tap.h"
+#include "support/handle_of.h"
 #include "wharf/diagnostics.h"
 #include "wharf/feed.h"
 
@@ -64,6 +66,35 @@ TEST_F(Onlooker, KeepsItsSnapshotsThroughResetsClosesAndCrashes) {
   EXPECT_TRUE(rows_in(std::move(of_log)) == second);
   EXPECT_TRUE(rows_in(std::move(of_closed_file)) == first_);
   EXPECT_TRUE(rows_in(reader.snapshot()) == last);
+}
+
+// A recovery checkpoints alone, and dies in its first flush. The disk fails to store that, and it leaves the cache during a look.
+TEST_F(Onlooker, NumbersItsSnapshotRightlyThoughTheHeaderThatItSkippedToVanishes) {
+  const Shared<Point> last;
+  crash_after(path_, tiny_options(), [&](Database& database) {
+    replica::keep_log_of_lone(handle_of(database), 1 << 20);
+    for (uint64_t round = 1; round <= 3; ++round) put_rows(database, "t", {{"round", concat(round)}});
+    *last = database.snapshot().point();
+  });
+  const std::string log = path_ + "-commits", stored = read_file(log);
+  stop_child_at("flush.before_sync", [&] {
+    instrumented::always_choose("open.without_reserve");
+    put_rows(writer(), "t", {{"round", "lost"}});
+  }).reset();
+
+  const platform::File file = platform::File::open(log, platform::Access::write).value();
+  bool has_vanished = false;
+  instrumented::on_step([&](std::string_view step) {
+    if (step != "onlooker.syncs_tail" || std::exchange(has_vanished, true)) return;
+    file.write(0, stored + std::string(file.status().size - stored.size(), '\0'));
+    fail(Errc::io, log, "the disk lacks its tail");
+  });
+  Database reader = onlooker();
+  instrumented::on_step(nullptr);
+  ASSERT_TRUE(has_vanished);
+  EXPECT_EQ(reader.snapshot().point(), *last);
+  put_rows(writer(), "t", {{"round", "later"}});
+  EXPECT_EQ(rows_in(reader.snapshot()).at("round"), "later");
 }
 
 // Each block that a checkpoint has freed is overwritten in turn, as the next one might. So the old mirror stays sound.
