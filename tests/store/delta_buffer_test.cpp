@@ -3,6 +3,7 @@
 #include <fstream>
 
 #include "api/fixture.h"
+#include "base/scope_exit.h"
 #include "files/file_header.h"
 #include "shared/state/wide_area.h"
 #include "store/root.h"
@@ -112,6 +113,9 @@ TEST_F(DeltaBuffersInUse, ScatteredChangesCostLessThanABlockEach) {
   constexpr int sweeps = 10;
   constexpr int changes = 100;
   uint64_t written = 0;
+  // Or a thread that is held up would end its steps early, and each step writes a root and its metadata.
+  instrumented::always_choose("sweep.forgets_time");
+  const ScopeExit undo([]() noexcept { instrumented::always_choose(nullptr); });
   // A thread zeroes the log's next segment for itself if the filler is late.
   static thread_local uint64_t zeros = 0;
   instrumented::on_step([](std::string_view step) {
