@@ -28,7 +28,9 @@ After the first fix, 3,078 plain tests ran once on ext4, and none failed. That l
 | `UsersMarks.AStrangerWhoTakesAMarksNames…` | It no longer expects a taken name to be reported, since the mark is now found under another. A new test demands that |
 | `Footprint.InALargeCrowdAHandleStartsToSweep…` | Replaced. Its successor bounds the threads that 60 writers start, which was its purpose. Nothing now pins how late a sweep must be before a newcomer takes it up |
 | `FlushThread`, `HotPagesTest`, `BareMajority`, and Level's chained batch | As strict or stricter. Only names, arguments or cases were added or changed |
-| `DeltaBuffersInUse.Scattered…`, two of `FailingDisk`, and the simulator's excuse for forgotten epochs | **Only their author has checked these** |
+| About 16 that now call `keep_lease` | As strict, by a tester's reading |
+| `DeltaBuffersInUse.Scattered…`, two of `FailingDisk`, and `Forwarding.EachExclusiveTransactionKeepsOnePlace…` | As strict, by another model's reading. The first no longer counts the roots of steps that end by time |
+| The simulator's excuse for forgotten epochs | **Wider.** It covers any ticket once a run has had a sign of a rollback and has forgotten epochs |
 
 ## New tests with their fixes taken out
 
