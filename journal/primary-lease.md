@@ -30,7 +30,7 @@ Onlookers cannot see that word, and a paused relay keeps its lock. So the lock's
 The simulator draws leases from 20 ms, so that its pauses and kills outlast them, and fails if a write that began after one is confirmed. The planted bug is `lease_never_ends`. It still does not run a promotion's roll call, which `Promotion.Finds…` do on real processes.
 
 Its author, a model, also ran 24 forced promotions on real processes, while the primary's relay was killed or paused again and again, and ran for at most 40 ms in between. The new primary was then killed, so that no news could come.
-The last call that the old primary answered had begun at least 0.6 s before the promotion returned. No independent tester has tried the lease yet.
+The last call that the old primary answered had begun at least 0.6 s before the promotion returned. [A tester](testers-of-0.9.1.md) then tried about 25 cases, and found none.
 
 Older tests used a primary for a few seconds after its relay had stopped, and would have failed only under load. A trial build that slept for a whole lease after each stop found them.
 They now call `keep_lease`, which stands for a relay that is cut off, and keep their assertions. `ReturningPrimary.GoesOnOnceEveryStandbyAnswers…` no longer kills the primary's own relay, which is the promise that was given up.
