@@ -12,6 +12,7 @@
 | `HungryLane.NeverServes…` | [A test hook starved a new epoch](bugs/unusual-path-starves-a-new-epoch.md) | The hook was fixed |
 | `FailingDisk.AReaderThatCannotWrite…` | Its page was dirty while the test searched the log, so any write-back stored it. That was read, and not repeated | The disk now fails before the write. `TwoFailedFlushes…`, `ANoteThatWasNotStored…` and `AFailureInAnEarlierSession…` still have such a gap |
 | `DeltaBuffersInUse.Scattered…` | A checkpoint's step ends once it has worked for 20 ms, and each step writes about 22 KB of root and metadata. Under TSan on crowded cores, 17 of 24 runs exceeded the bound, by up to 11%. **The earlier guess, the log's zeros, was wrong:** those runs wrote none | The test turns that timer off. Its bound is unchanged, and 24 of 24 such runs are within it |
+| `SmallDisk.WithNoRoomToMergeALarge…` | [A drop was still queued](bugs/queued-drop-makes-no-room.md), under TSan on an overloaded machine | The engine was fixed |
 | `Limits.FourThousandHandles…` | It failed once in another model's run, whose output was lost. **The cause is not known.** 76 more runs on crowded cores passed, none under a sanitizer | Nothing |
 | Seed 53000002118 | [A full disk forgot an epoch](bugs/full-disk-forgets-a-fresh-tickets-epoch.md) | The engine and the checker were changed |
 | Seed 55100006439 | [An onlooker kept an old number](bugs/onlooker-skips-with-an-old-number.md) | The engine was fixed |

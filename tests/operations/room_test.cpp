@@ -735,6 +735,27 @@ TEST_F(SmallDisk, WithNoRoomToMergeALargeTransactionTakesCheckpointsAndDrops) {
   });
 }
 
+// A call gives earlier transactions only half of its time, so on a slow machine a drop can stay queued behind them.
+TEST_F(SmallDisk, ADropThatIsStillQueuedMakesRoomForTheNextCommit) {
+  on_disk("size=32m", [&] {
+    constexpr uint64_t count = 40'000;
+    put_rows(open(), "large", numbered_rows(count, 100));
+    Database database = open();
+    stop_child_at("txn.published", [&] {
+      Rows rows;
+      for (uint64_t row = 0; row < count; row += 8) rows[key_of(row) + "+"] = patterned(100, row);
+      put_rows(open(), "large", rows);
+    }).reset();
+    fill_disk();
+    database.checkpoint();
+    instrumented::always_choose("txn.leave_cleanup_to_others");
+    drop(database, "large");
+    put_rows(database, "new", numbered_rows(1000, 100));
+    instrumented::always_choose(nullptr);
+    EXPECT_EQ(contents_of(database.snapshot())["new"].size(), 1000U);
+  });
+}
+
 // All are built before any is stuck.
 TEST_F(SmallDisk, WithNoRoomToMergeManyLargeTransactionsOnOneTableTakesDrops) {
   on_disk("size=64m", [&] {

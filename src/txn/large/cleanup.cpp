@@ -180,7 +180,7 @@ Drain Cleanup::drain_below(Lane& lane, const Deadline& call, uint32_t count) {
 }
 
 bool Cleanup::make_room(Lane& lane, const Deadline& call) {
-  if (free_garbage(lane, call)) return true;
+  if (free_garbage(lane, call) || drain_for_room(lane, call)) return true;
   const auto feed_start = [&] {
     lane.pin(Start::ordered);
     const std::vector<tree::Volume> volumes = tree::list_volumes(lane);
@@ -195,6 +195,19 @@ bool Cleanup::make_room(Lane& lane, const Deadline& call) {
   });
   lane.unpin();
   return has_expired;
+}
+
+bool Cleanup::drain_for_room(Lane& lane, const Deadline& call) {
+  bool has_drained = false;
+  handle_.errors().attempt("cleanup.finish", [&] {
+    const Deadline share = call.for_step(call.left() / 2);
+    Chunker chunker = new_chunker(share);
+    for (Drain drain(&beats_, false); !(has_drained && share.passed()) && drain.chunk(lane, chunker);)
+      has_drained = true;
+  });
+  lane.unpin();
+  if (has_drained) free_garbage(lane, call);
+  return has_drained;
 }
 
 bool Cleanup::free_garbage(Lane& lane, const Deadline& call) {

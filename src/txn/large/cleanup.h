@@ -32,8 +32,12 @@ class Cleanup {
   Drain drain_below(Lane& lane, const Deadline& call, uint32_t count);
   // Frees garbage within the call's time. Returns whether it freed any, and gives no Error.
   bool free_garbage(Lane& lane, const Deadline& call);
-  bool make_room(Lane& lane,
-                 const Deadline& call);  // the same, or else for the feed's commits that are past its limits
+  bool make_room(
+      Lane& lane,
+      const Deadline& call);  // the same, or else it drains, or expires the feed's commits that are due
+  // Drains within the call's time, since a drop or an erase may be waiting, and frees what that leaves. Returns whether it drained
+  // any, and gives no Error.
+  bool drain_for_room(Lane& lane, const Deadline& call);
   // What one piece of long work has found to free. It holds only for the tenure of that work's lanes.
   using Garbage = std::optional<std::vector<uint64_t>>;
   // These two are for one that would otherwise lengthen the file, and leave the lane its snapshot. The first looks only once.
