@@ -1122,3 +1122,84 @@ Commit 3f134067 ran in turn with the runs of e20c173e that are [above](#sql-on-r
 | `many` | 5.9; 2.9; 2.5 | 62; 55; 73 |
 | `many` and `orm` | 239; 22; 7.0 | 31; 30; 30 |
 | none | 3.5; 2.8; 2.2 | 58; 65; 72 |
+
+## Release 0.9.0
+
+These parts of the manual were replaced in 0.9.1.
+
+**At 25,000 durable commits/s on 40 GB, while workers are killed and paused, p99 was 1.20, 1.10 and 1.18 ms** in three sustained runs. That is level with release 0.7.3, and about three times the disk's floor.
+
+These figures are of commit 942318d6, beside release 0.7.3 (8c80fc18). Two later fixes, of a planned switch and of the log's spare room, were not timed. Both versions were built with `-O2 -DNDEBUG`, and ran in turn with default options.
+The machines are 32-core AMD EPYC guests with 128 GiB of memory and ext4, which ran nothing else. Their hosts have other tenants, and guests differ by about a tenth, so compare within a table.
+
+A cell gives three runs in order, and no run is left out. Times are in milliseconds. Every run checked every answer, and none was wrong.
+*Steal* is the time that the guest's processors waited for the host's, as a share of the time that they ran. † marks 2% to 10%, and ‡ 14% to 165%. **A run with ‡ says more about the host than about Wharf.** A star marks a rate that did not hold.
+[Running the benchmarks](../docs/reference/benchmarks.md) defines the workload and the terms. The journal has [the commands](trials/timing-of-0.9.0/steps.sh), [where the time goes](where-the-time-goes.md), and [earlier releases' figures](performance-history.md).
+
+### The main job, in 0.9.0
+
+This is the gateway on 40 GB, with 48 processes at 25,000 commits/s. Each run had 15 s of warm-up, and then 60 s with faults. The last five rows include the warm-up.
+Every round began with the same file, which 0.7.3 had loaded. The seeds were 9201 to 9203, whose faults spare the report for the minute that a [sustained](../docs/reference/benchmarks.md#the-figures) run needs.
+
+| | 0.9.0 | 0.7.3 | aim |
+|---|---|---|---|
+| p50 | 0.45; 0.41; 0.45 | 0.44; 0.43; 0.43 | |
+| **p99** | **1.20; 1.10; 1.18** | 1.18; 1.18; 1.15 | twice the floor: missed |
+| the floor's p99 | 0.40; 0.35; 0.46 | 0.39; 0.46; 0.33 | |
+| p99.9 | 2.3; 2.0; 2.0 | 1.9; 2.3; 2.0 | |
+| longest wait | 6.8; 8.7; 7.0 | 6.7; 9.1; 6.4 | |
+| arrivals dropped or left out, % | 2.2; 2.6; 3.0 | 2.2; 2.6; 3.0 | under 5: met |
+| CPU a commit, µs | 184; 169; 183 | 176; 181; 177 | |
+| device bytes a commit | 3,342; 3,471; 3,374 | 3,300; 3,368; 3,380 | |
+| peak of the side files, MB | 243; 252; 243 | 235; 243; 243 | |
+| reopening after all are killed | 254; 387; 266 | 385; 551; 368 | |
+
+Every run held its rate, was sustained, and spanned about 50 log resets.
+
+### Saturated, in 0.9.0
+
+These followed each of those runs, on the same file, for 10 s after 5 s of warm-up. That is too short to count as sustained.
+
+| processes | figure | 0.9.0 | 0.7.3 | aim |
+|---|---|---|---|---|
+| 48 | thousands of commits/s | 84; 94; 82 | 91; 87; 91 | 130: missed |
+| | p99 | 1.20; 0.92; 1.15 | 1.04; 1.03; 0.97 | |
+| | CPU a commit, µs | 135; 118; 135 | 118; 127; 122 | |
+| 200 | thousands of commits/s | 113†; 142; 132 | 135; 160; 133 | 250: missed |
+| | p99 | 4.0†; 3.4; 3.6 | 3.2; 2.9; 3.2 | |
+| | CPU a commit, µs | 189†; 175; 188 | 166; 155; 167 | |
+
+**A saturated crowd is slower than in 0.7.3,** and takes 13% more CPU a commit. [The journal](where-the-time-goes.md#what-a-crowd-pays-since-073) traces about half of that.
+
+### Ordinary machines, and a crowd, in 0.9.0
+
+These are [cases of `scripts/measure-limits`](../docs/reference/benchmarks.md#ordinary-machines) on 10 GB, as root. Each is a burst of 6 s after 4 s of warm-up. The rate is 25,000/s unless stated, and fixed rates have faults.
+
+| case | figure | 0.9.0 | 0.7.3 | aim |
+|---|---|---|---|---|
+| two cores | p99 | 58; 29; 36 | 49; 1,107\*; 1,107\* | the rate holds: met. 25: missed |
+| two cores, saturated | thousands of commits/s | 27; 31; 27 | 16; 27; 25 | 35: missed |
+| a quota of four cores | p99 | 36‡; 20‡; 1.3 | 151‡\*; 587‡\*; 95† | 3: met only in the calm run |
+| all 32 cores busy | p99 | 6,442‡\*; 6,442‡\*; 12 | 4,094‡\*; 6,442‡\*; 2,953†\* | 25: met only in the calm run |
+| the same with no privilege | p99 | 10; 11; 8.3 | not run | the rate holds: met |
+| the cloud volume, whose floor is 5.5 | p99 | 15.5; 14.6; 13.6 | 14.2; 14.4; 14.7 | 12: missed |
+| the cloud volume with four cores | thousands of commits/s | 23.2\*; 23.8\*; 23.6\* | 23.1\*; 22.2\*; 22.9\* | the rate holds: missed |
+| 200 processes at 100,000/s | p99 | 7.3†; 2,718‡\*; 5,167‡\* | 3,121‡\*; 3,792‡\*; 4,429‡\* | 3: missed |
+
+The cloud volume is simulated: each sync lasts 1 ms, and the workers may make 3,000 write requests and write 125 MB a second. The journal says where the rest of the time goes [in a commit](short-turns.md), [on scarce cores](scarce-cores.md) and [on a slow disk](last-to-come.md).
+
+### The crowd again, in 0.9.0
+
+Commit d10ba960 and 0.7.3 took turns on another guest, on 2 GB, for 6 s after 3 s of warm-up. Here a run with † had 3% to 8% of steal.
+
+| case | figure | 0.9.0 | 0.7.3 | aim |
+|---|---|---|---|---|
+| 200 processes at 100,000/s | p99 | 3,188‡\*; 2.9; 15.9† | 14.7†; 2.0; 3.2 | 3: met in one run, and worse than 0.7.3 |
+
+### Other figures, in 0.9.0
+
+| subject | result | aim |
+|---|---|---|
+| [Three real machines](where-the-time-goes-on-three-hosts.md), noisy and with a round trip of 2 to 10 ms | 6,700 commits/s on 15 GB with faults. On 1 GB they make 13,000, against about 3,000 for PostgreSQL's quorum | 25,000 did not hold |
+| [Long overloads](half-an-hour-of-everything.md) | At twice the load that four cores can take, 48 processes keep 99% of their saturated rate, and 2,000 keep 79% | 80%: missed by the crowd |
+| | In half an hour with 1,000 processes and five times as much data as memory, the job never recovered from its second surge | missed |
