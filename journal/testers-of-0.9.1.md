@@ -25,5 +25,5 @@ The simulator now has a focus `admission`, and bounds each such wait by itself. 
 
 ## The fault scripts
 
-`stay-right` and ranks 1 and 2 ran on 3d2b1896 beside the whole test suite: 545 were right, 9 were not tried, and one was wrong. That one is `short-timeout-is-passed-in-the-turn`, which needs a quiet machine.
+`stay-right` and ranks 1 and 2 ran on 3d2b1896 beside the whole test suite: 545 were right, 9 were not tried, and one was wrong. That one is `short-timeout-is-passed-in-the-turn`, which needs a quiet machine, and was right on one.
 Seven of the nine lacked their packages, one needs release 0.7.3, and one has [a set-up that no longer works](fault-scripts-after-the-bug-round.md).
