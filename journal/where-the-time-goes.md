@@ -140,8 +140,8 @@ A hint in shared memory for the newest page could save 2%. It was not built, sin
 
 ## Where the release stopped
 
-Commit 942318d6 [was timed at full size](../docs/performance.md#the-main-job), but not traced again. Its p99 of 1.1 to 1.2 ms is 2.6 to 3.1 times the floor, and level with 0.7.3. Saturated, it makes 82,000 to 94,000 and 113,000 to 142,000 commits/s.
+Commit 942318d6 [was timed at full size](performance-history.md#the-main-job-in-090), but not traced again. Its p99 of 1.1 to 1.2 ms is 2.6 to 3.1 times the floor, and level with 0.7.3. Saturated, it makes 82,000 to 94,000 and 113,000 to 142,000 commits/s.
 So the three items above still stand in the way. The work in between went to [slow disks and a session's first second](last-to-come.md).
 
 Two things bear on those runs. Each began with a file that was put back in place, and 0.9.0's untimed first step then took about 18 s longer, probably to read it again after dropping its cache.
-And for about ten minutes the second guest's host was overloaded. With steal of 37% or more, saturated SQL fell to a third of its rate or less, and 200 processes of either version could not hold 100,000/s. Those runs are shown, and [were repeated on 2 GB](../docs/performance.md#the-spoiled-cases-again).
+And for about ten minutes the second guest's host was overloaded. With steal of 37% or more, saturated SQL fell to a third of its rate or less, and 200 processes of either version could not hold 100,000/s. Those runs are shown, and [were repeated on 2 GB](../docs/performance.md#the-spoiled-cases-again), as was [the crowd](performance-history.md#the-crowd-again-in-090).
