@@ -41,9 +41,23 @@ A block may span awaits, so the coroutines that its thread makes are not all its
 
 The first search skipped objects that the collector does not track. Those include a suspended frame, and a dictionary that holds only a transaction. The tests passed on Python 3.10, 3.11 and 3.13.
 
+## Threads and pools
+
+| question | option | verdict |
+|---|---|---|
+| Who started it | Compare the interpreter's threads before and after | It blames a body for another thread's threads, and misses a pool's |
+| | An audit hook | Python has an event for a new thread, but none for `submit` |
+| | List the pools' queues at each commit | It costs each commit as much as the pools have calls waiting |
+| | **Wrap `Thread.start` and `ThreadPoolExecutor.submit`** | Chosen. They see the token of whoever calls, and an update that starts nothing pays one look in a dictionary |
+| What if it has not ended | Refuse at once | A thread that signals an event as its last act is still alive, so sound bodies would fail at random |
+| | **Wait a second, and refuse unless it has succeeded** | Chosen. The transaction is still open meanwhile, so it has all of the writes or none |
+
+Importing the pools with the package would double its time, so they are wrapped once the program has imported `concurrent.futures`. A pool is missed in the very body that first imports that.
+A future that is done is forgotten, so a long transaction that feeds a pool keeps no arguments.
+
 ## What is still not refused
 
 - **A generator that is kept for a while, and dropped before it begins.** [That cannot be told from sound code](limits.md#a-python-body-leaves-work-that-never-runs).
-- **A thread, a callback of another event loop such as uvloop, or work that finds the transaction by a name that it computes.** Such work gets an error when it uses the transaction.
+- **The queue of an older thread, a callback of another event loop such as uvloop, or work that finds the transaction by a name that it computes.** Such work gets an error when it uses the transaction.
 
 A block is also refused for any new task that has the transaction in a context variable, even one that never reads it. A needless refusal loses nothing.

@@ -13,7 +13,7 @@ target_compile_definitions(wharf_python PRIVATE WHARF_VERSION="${PROJECT_VERSION
 set_target_properties(wharf_python PROPERTIES OUTPUT_NAME _wharf LIBRARY_OUTPUT_DIRECTORY ${package}
                                               CXX_VISIBILITY_PRESET hidden)
 
-foreach(file __init__.py _feed.py _loose_ends.py _reach.py _started_work.py _wharf.pyi aio.py py.typed)
+foreach(file __init__.py _feed.py _loose_ends.py _reach.py _started_work.py _threads.py _wharf.pyi aio.py py.typed)
   configure_file(wharf/${file} ${package}/${file} COPYONLY)
 endforeach()
 file(CREATE_LINK ../../sqlite ${package}/sqlite-extension SYMBOLIC)

@@ -54,6 +54,7 @@ struct TransactionObject {
   Transaction* writer = nullptr;
   bool in_update = false;
   Ref token;         // started_work.h
+  Ref handovers;     // a dict of what was given to other threads; started_work.h
   Ref dropped_work;  // describes work that was to do part of it, and never will
   // At most one of these is set.
   std::optional<Snapshot> snapshot;

@@ -10,7 +10,10 @@ PyObject* judge;
 PyObject* variable;
 PyObject* frame_attribute;
 PyObject* tasks_module;
+PyObject* threads_judge;
+PyObject* pools_module;
 bool watches_tasks = false;
+bool watches_pools = false;
 
 // Null once that has ended.
 PyObject* transaction_of(PyObject* token) {
@@ -68,10 +71,35 @@ void watch_tasks() {
   watches_tasks = true;
 }
 
+PyObject* watched_handovers(PyObject* /*module*/, PyObject* /*nothing*/) {
+  return guarded([&] {
+    const Ref tokens = tokens_here();
+    Ref all = own(PyList_New(0));
+    for (Py_ssize_t at = 0; at < PyTuple_GET_SIZE(tokens.get()); ++at) {
+      Ref fresh = own(PyDict_New());  // first, since a collection may end the transaction
+      PyObject* const watched = transaction_of(PyTuple_GET_ITEM(tokens.get(), at));
+      if (watched == nullptr) continue;
+      Ref& handovers = Holder::of(watched).handovers;
+      if (!handovers) handovers = std::move(fresh);
+      if (PyList_Append(all.get(), handovers.get()) != 0) throw Raised{};
+    }
+    return all;
+  });
+}
+
+void watch_handovers(const char* installer) {
+  static PyMethodDef watched{"watched", watched_handovers, METH_NOARGS, nullptr};
+  own(PyObject_CallMethod(threads_judge, installer, "(O)", own(PyCFunction_New(&watched, nullptr)).get()));
+}
+
 }  // namespace
 
 void begin_watch(PyObject* transaction) {
   watch_tasks();
+  if (!watches_pools && PyDict_GetItem(PyImport_GetModuleDict(), pools_module) != nullptr) {
+    watches_pools = true;
+    watch_handovers("watch_pools");
+  }
   TransactionObject& self = Holder::of(transaction);
   if (self.writer == nullptr) return;
   if (!self.token) {
@@ -90,6 +118,8 @@ void end_watch(PyObject* transaction) noexcept {
 }
 
 void refuse_started_work(PyObject* transaction) {
+  if (const Ref& handovers = Holder::of(transaction).handovers)
+    own(PyObject_CallMethod(threads_judge, "refuse_unfinished", "OO", handovers.get(), transaction));
   PyObject* const token = Holder::of(transaction).token.get();
   if (token == nullptr || Py_REFCNT(token) == 1) return;
   for (const char* const check : {"refuse_pending_work", "refuse_failed_tasks"})
@@ -105,6 +135,9 @@ void prepare_watches() {
   tasks_module = own(PyUnicode_InternFromString("_asyncio")).release();
   judge = own(PyImport_ImportModule("wharf._started_work")).release();
   variable = own(PyObject_GetAttrString(judge, "tokens")).release();
+  pools_module = own(PyUnicode_InternFromString("concurrent.futures")).release();
+  threads_judge = own(PyImport_ImportModule("wharf._threads")).release();
+  watch_handovers("watch_threads");
   precede_finalizer<note_generator>(PyGen_Type);
 }
 

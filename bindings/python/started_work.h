@@ -2,6 +2,7 @@
 //
 // While either runs, a context variable holds a *token* of its transaction. Every task and callback inherits the context in which it is made,
 // so those that have the token were started there. A token that nothing else holds proves that none is left.
+// Threads and pools pass on no context, so `Thread.start` and `ThreadPoolExecutor.submit` tell the transactions whose tokens they see.
 #pragma once
 
 #include "python/objects.h"
@@ -11,6 +12,7 @@ namespace wharf::python {
 void begin_watch(PyObject* transaction);
 void end_watch(PyObject* transaction) noexcept;
 // After end_watch. Raises TypeError for such a task or callback that is pending, or a task whose failure nobody has asked about.
+// It waits a moment for other threads, and raises if their work does not end, or fails unheard.
 void refuse_started_work(PyObject* transaction);
 // Tells the transactions that are watched in this context, if it would have found them.
 void note_dropped_here(PyObject* work);

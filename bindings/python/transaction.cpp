@@ -181,6 +181,7 @@ TransactionObject::~TransactionObject() {
 
 void TransactionObject::end() noexcept {
   if (token) PyCapsule_SetContext(token.get(), nullptr);
+  const Ref handed_over = std::move(handovers);  // they may hold this object
   if (!turn.await()) return;
   for (CursorObject* cursor : cursors) {
     cursor->cursor.reset();

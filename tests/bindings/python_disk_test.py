@@ -1,5 +1,6 @@
 """Reads that wait for the disk, beside other threads."""
 import os
+import queue
 import random
 import subprocess
 import sys
@@ -191,11 +192,15 @@ __attribute__((constructor)) static void filter(void) {
 
     def test_another_thread_may_end_the_transaction(self):
         with ThreadPoolExecutor(1) as pool:
-            readers = []
+            # Through a queue, since a body that submits the work itself is refused.
+            given: queue.SimpleQueue[tuple[object, threading.Event]] = queue.SimpleQueue()
+            readers = [
+                pool.submit(lambda: self.read_until_ended(*given.get(timeout=PATIENCE))) for _ in range(60)
+            ]
 
             def share(reader):
                 started = threading.Event()
-                readers.append(pool.submit(self.read_until_ended, reader, started))
+                given.put((reader, started))
                 self.assertTrue(started.wait(PATIENCE))
 
             for _ in range(20):

@@ -14,9 +14,13 @@ import signal
 import subprocess
 import sys
 import threading
+import time
+import types
 import unittest
 import warnings
 from collections.abc import Callable, Coroutine, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
 import wharf
 from python_fixture import DatabaseTest
@@ -368,6 +372,78 @@ class Bodies(DatabaseTest):
 
         asyncio.run(main(Store()))
         self.assertEqual(self.rows(), {b"k": b"", b"later": b""})
+
+    def test_work_that_is_left_to_other_threads_is_refused(self) -> None:
+        may_go_on, store = threading.Event(), types.SimpleNamespace()
+        pool = ThreadPoolExecutor(1)
+        self.addCleanup(pool.shutdown)
+        self.addCleanup(may_go_on.set)
+
+        def credit(txn: wharf.Transaction) -> None:
+            may_go_on.wait()
+            with contextlib.suppress(wharf.InvalidArgumentError):
+                txn.put(self.table, b"credit", b"")
+
+        class Worker(threading.Thread):
+            def run(self) -> None:
+                credit(store.txn)
+
+        def joined(work: Callable[[], object]) -> None:
+            thread = threading.Thread(target=work)
+            thread.start()
+            thread.join()
+
+        def timer(txn: wharf.Transaction) -> None:
+            later = threading.Timer(3600, credit, [txn])
+            self.addCleanup(later.cancel)
+            later.start()
+
+        ends: list[Callable[[wharf.Transaction], object]] = [
+            lambda txn: threading.Thread(target=credit, args=[txn]).start(),
+            lambda txn: Worker().start(),
+            timer,
+            lambda txn: joined(lambda: txn.put(self.table, b"credit", None)),  # type: ignore[arg-type]
+            lambda txn: joined(lambda: Worker().start()),
+            lambda txn: pool.submit(credit, txn),
+            lambda txn: pool.submit(credit, txn=txn),  # it stays in the queue
+            lambda txn: pool.map(credit, [txn]),
+        ]
+
+        def body(end: Callable[[wharf.Transaction], object], txn: wharf.Transaction) -> None:
+            store.txn = txn
+            txn.put(self.table, b"debit", b"")
+            end(txn)
+
+        with mock.patch("wharf._threads._PATIENCE_SECONDS", 0), mock.patch("threading.excepthook"):
+            for number, end in enumerate(ends):
+                with self.subTest(number):
+                    with self.assertRaisesRegex(TypeError, "has not finished"):
+                        self.db.update(functools.partial(body, end))
+                    with self.assertRaisesRegex(TypeError, "has not finished"), self.db.begin() as txn:
+                        body(end, txn)
+        self.assertEqual(self.rows(), {})
+
+    def test_other_threads_may_do_part_of_the_work_or_other_work(self) -> None:
+        may_go_on = threading.Event()
+        self.addCleanup(may_go_on.set)
+
+        def write_and_linger(txn: wharf.Transaction, has_written: threading.Event) -> None:
+            txn.put(self.table, b"thread", b"")
+            has_written.set()
+            time.sleep(0.05)
+
+        def body(txn: wharf.Transaction) -> None:
+            has_written = threading.Event()
+            threading.Thread(target=may_go_on.wait).start()
+            with ThreadPoolExecutor(1) as pool:
+                pool.submit(txn.put, self.table, b"pool", b"").result()
+                self.assertIsInstance(pool.submit(txn.put).exception(), TypeError)
+            threading.Thread(target=write_and_linger, args=[txn, has_written]).start()
+            has_written.wait()
+
+        with mock.patch("wharf._threads._PATIENCE_SECONDS", 3600):
+            self.db.update(body)
+        self.assertEqual(self.rows(), {b"pool": b"", b"thread": b""})
 
     def test_a_block_may_start_work_that_only_shares_its_globals_or_an_object(self) -> None:
         program = """if True:

@@ -4,10 +4,11 @@
 source "$(dirname "$0")/../lib.sh"
 
 halves=$(timeout 50 python3 - 2>errors <<'PY'
-import contextlib, os, threading, wharf
+import contextlib, os, queue, threading, wharf
 db = wharf.open("db")
 table = db.table("t")
-has_returned = threading.Event()
+jobs, has_returned = queue.SimpleQueue(), threading.Event()
+threading.Thread(target=lambda: has_returned.wait() and credit(jobs.get()), daemon=True).start()
 
 def credit(txn):
     txn.put(table, b"credit", b"1")
@@ -15,15 +16,12 @@ def credit(txn):
 def unused_generator(txn):
     steps = (credit(txn) for _ in range(1))
 
-def thread(txn):
-    threading.Thread(target=lambda: has_returned.wait() and credit(txn), daemon=True).start()
-
 def body(txn, leave):
     txn.put(table, b"debit", b"1")
     credit(txn) if os.environ.get("CONTROL") == "1" else leave(txn)
 
 halves = []
-for name, leave in [("a generator that is kept and then dropped", unused_generator), ("a thread", thread)]:
+for name, leave in [("a generator that is kept and then dropped", unused_generator), ("an older thread's queue", jobs.put)]:
     with contextlib.suppress(TypeError):
         db.update(lambda txn: body(txn, leave))
     with db.begin() as txn:
