@@ -39,6 +39,9 @@ A block may span awaits, so the coroutines that its thread makes are not all its
 | Was a generator dropped by mistake | Refuse any that has not begun | That refuses `next(chain(first(), second()))` |
 | | **Refuse it if the frame is discarding a call's result** | Chosen. That is the slip of calling a generator as a plain function |
 
+A tester then hid the transaction in nine ways, since the search knew containers by a list of exact types, passed over large ones, and entered no special method. It now enters every object of the modules that make containers, iterators and wrappers,
+with their subclasses. To enter every object of Python's own would refuse sound work, since a future, a logger or an exception leads to the block's own frame. An assignment excuses a name only in work that begins a transaction, and never in a constructor.
+
 The first search skipped objects that the collector does not track. Those include a suspended frame, and a dictionary that holds only a transaction. The tests passed on Python 3.10, 3.11 and 3.13.
 
 ## Threads and pools
@@ -58,6 +61,6 @@ A future that is done is forgotten, so a long transaction that feeds a pool keep
 ## What is still not refused
 
 - **A generator that is kept for a while, and dropped before it begins.** [That cannot be told from sound code](limits.md#a-python-body-leaves-work-that-never-runs).
-- **The queue of an older thread, a callback of another event loop such as uvloop, or work that finds the transaction by a name that it computes.** Such work gets an error when it uses the transaction.
+- **The queue of an older thread, a callback of another thread's event loop or of one such as uvloop, or work that finds the transaction by a name that it computes.** Such work gets an error when it uses the transaction.
 
 A block is also refused for any new task that has the transaction in a context variable, even one that never reads it. A needless refusal loses nothing.

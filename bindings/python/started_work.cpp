@@ -60,14 +60,38 @@ void note_task(PyObject* task) {
     note_dropped(task, own(PyObject_CallMethod(judge, "tokens_of_failed", "(O)", task)).get());
 }
 
+// Each type's finalizer is kept under its note.
+void note_gather(PyObject* gather) {
+  note_task(gather);
+}
+
+void note_new_tasks(PyTypeObject& type) {
+  static initproc pythons;
+  pythons = std::exchange(type.tp_init, [](PyObject* task, PyObject* arguments, PyObject* keywords) {
+    if (pythons(task, arguments, keywords) != 0) return -1;
+    const Ref noted(guarded([&] {
+      const bool has_tokens = PyTuple_GET_SIZE(tokens_here().get()) != 0;
+      return has_tokens ? own(PyObject_CallMethod(judge, "note_started", "(O)", task)) : none();
+    }));
+    return noted ? 0 : -1;
+  });
+}
+
+PyTypeObject* type_in(PyObject* module, const char* name) {
+  PyObject* const type = PyDict_GetItemString(PyModule_GetDict(module), name);
+  return type != nullptr && PyType_Check(type) ? reinterpret_cast<PyTypeObject*>(type) : nullptr;
+}
+
 // A program that uses no asyncio is spared its import.
 void watch_tasks() {
   PyObject* const module = watches_tasks ? nullptr : PyDict_GetItem(PyImport_GetModuleDict(), tasks_module);
-  PyObject* const type = module != nullptr && PyModule_Check(module)
-                             ? PyDict_GetItemString(PyModule_GetDict(module), "Task")
-                             : nullptr;
-  if (type == nullptr || !PyType_Check(type)) return;
-  precede_finalizer<note_task>(*reinterpret_cast<PyTypeObject*>(type));
+  if (module == nullptr || !PyModule_Check(module)) return;
+  PyTypeObject* const task = type_in(module, "_CTask");
+  PyTypeObject* const gather = type_in(module, "_GatheringFuture");
+  if (task == nullptr || gather == nullptr) return;
+  note_new_tasks(*task);
+  precede_finalizer<note_task>(*task);
+  precede_finalizer<note_gather>(*gather);
   watches_tasks = true;
 }
 
@@ -132,7 +156,7 @@ void note_dropped_here(PyObject* work) {
 
 void prepare_watches() {
   frame_attribute = own(PyUnicode_InternFromString("gi_frame")).release();
-  tasks_module = own(PyUnicode_InternFromString("_asyncio")).release();
+  tasks_module = own(PyUnicode_InternFromString("asyncio.tasks")).release();
   judge = own(PyImport_ImportModule("wharf._started_work")).release();
   variable = own(PyObject_GetAttrString(judge, "tokens")).release();
   pools_module = own(PyUnicode_InternFromString("concurrent.futures")).release();

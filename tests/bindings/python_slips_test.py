@@ -1,6 +1,7 @@
 """Easy mistakes are refused, and do not pass for success."""
 
 import asyncio
+import collections
 import contextlib
 import contextvars
 import cProfile
@@ -16,9 +17,10 @@ import sys
 import threading
 import time
 import types
+import typing
 import unittest
 import warnings
-from collections.abc import Callable, Coroutine, Iterator
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
@@ -339,6 +341,62 @@ class Bodies(DatabaseTest):
             warnings.simplefilter("ignore", RuntimeWarning)
             asyncio.run(try_each())
         self.assertEqual(self.rows(), {b"sound": b""})
+
+    def test_work_is_refused_however_it_carries_the_transaction(self) -> None:
+        class Request(typing.NamedTuple):
+            txn: wharf.Transaction
+
+        class Store:
+            def __init__(self, txn: wharf.Transaction) -> None:
+                self.txn = txn
+
+            def __getitem__(self, key: object) -> wharf.Transaction:
+                return self.txn
+
+        async def later(use: Callable[[typing.Any], object], given: object) -> None:
+            await asyncio.sleep(3600)
+            use(given)
+
+        async def steps(txn: wharf.Transaction) -> AsyncIterator[object]:
+            yield await asyncio.sleep(3600, txn)
+
+        async def drain(rows: AsyncIterator[object]) -> None:
+            async for _ in rows:
+                pass
+
+        async def fail(txn: wharf.Transaction) -> None:
+            raise LookupError("no such account")
+
+        def start(use: Callable[[typing.Any], object], given: object) -> object:
+            return asyncio.create_task(later(use, given))
+
+        ends: list[Callable[[wharf.Transaction], object]] = [
+            lambda txn: start(id, Request(txn)),
+            lambda txn: start(id, collections.OrderedDict(txn=txn)),
+            lambda txn: start(id, collections.deque([txn])),
+            lambda txn: start(id, zip([txn], "a")),
+            lambda txn: start(id, [*([] for _ in range(9000)), (txn,)]),
+            lambda txn: start(id, {**{n: [] for n in range(9000)}, -1: [txn]}),
+            lambda txn: start(lambda store: store[0], Store(txn)),
+            lambda txn: start(lambda store: Store.__init__(store, store.txn), Store(txn)),
+            lambda txn: asyncio.create_task(drain(steps(txn))),
+            lambda txn: asyncio.create_task(asyncio.sleep(3600)).add_done_callback(lambda _: txn),
+            lambda txn: asyncio.gather(fail(txn), fail(txn)),
+            lambda txn: asyncio.gather(fail(txn), fail(txn)) is None,
+        ]
+
+        async def try_each() -> None:
+            asyncio.get_running_loop().set_exception_handler(lambda *_: None)
+            for number, end in enumerate(ends):
+                with self.subTest(number), self.assertRaisesRegex(TypeError, "has not finished"):
+                    with self.db.begin() as txn:
+                        txn.put(self.table, b"debit", b"")
+                        _kept = end(txn)  # noqa: F841
+                        for _ in range(5):
+                            await asyncio.sleep(0)
+
+        asyncio.run(try_each())
+        self.assertEqual(self.rows(), {})
 
     def test_work_that_is_meant_to_be_left_is_not_refused(self) -> None:
         db, table = self.db, self.table

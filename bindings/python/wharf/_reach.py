@@ -9,16 +9,20 @@ import inspect
 import sys
 import threading
 from collections.abc import Iterable, Iterator
-from types import BuiltinMethodType, CellType, CodeType, CoroutineType, FrameType, FunctionType, GeneratorType
-from types import GetSetDescriptorType, MemberDescriptorType, MethodType, ModuleType, SimpleNamespace
-from types import TracebackType
+from types import AsyncGeneratorType, CodeType, CoroutineType, FrameType, FunctionType, GeneratorType
+from types import GetSetDescriptorType, MemberDescriptorType, ModuleType, SimpleNamespace, TracebackType
 from typing import Any
 
 _MAY_HOLD_OTHERS = 1 << 14  # Py_TPFLAGS_HAVE_GC
-_OBJECTS_MAX = 2000
-_ITEMS_MAX = 256  # a larger container is taken for data
-_CONTAINERS = (tuple, list, dict, set, frozenset, functools.partial, staticmethod, classmethod, property)
-_PLAIN_HOLDERS = (CellType, MethodType, BuiltinMethodType)
+_VISITS_MAX = 5000
+_ITEMS_MAX = 256  # of a larger container, only the last are entered, since a transaction is new
+# What their objects hold is passed on by code that is not read, so all of it counts.
+_MODULES_OF_HOLDERS = {
+    "builtins", "collections", "contextlib", "functools", "itertools", "operator", "queue", "_queue",
+    "asyncio.queues",
+}
+_NO_HOLDERS = (BaseException, type, ModuleType)  # an exception leads to the frame of the block
+_WAYS_TO_BEGIN = {"begin", "begin_exclusive", "update", "update_deferred", "update_many"}
 
 
 @functools.lru_cache(maxsize=1024)
@@ -33,12 +37,20 @@ def _names_in(code: CodeType) -> tuple[frozenset[str], frozenset[str]]:
         if type(inner) is CodeType:
             read |= _names_in(inner)[0]
             assigned |= _names_in(inner)[1]
-    return frozenset(read), frozenset(assigned)
+    # A constructor assigns to a new object.
+    return frozenset(read), frozenset(assigned if code.co_name != "__init__" else ())
 
 
 def _is_pythons_own(module: object) -> bool:
     """Its event loop, for one, leads to every task."""
     return type(module) is str and module.partition(".")[0] in sys.stdlib_module_names
+
+
+def _is_holder(kind: type) -> bool:
+    """A container, an iterator, a cell, a method or the like, or a subclass of one."""
+    return not issubclass(kind, _NO_HOLDERS) and any(
+        each.__flags__ & _MAY_HOLD_OTHERS and each.__module__ in _MODULES_OF_HOLDERS for each in kind.__mro__
+    )
 
 
 def _attributes_of(holder: Any) -> Iterator[tuple[object, object]]:
@@ -73,27 +85,31 @@ def _or_none(getter, holder):
 class _Search:
     def __init__(self, txn: object, context: contextvars.Context) -> None:
         self.txn, self.context = txn, context
-        self.read, self.assigned = {"__call__"}, set[str]()
+        self.read, self.assigned = set[str](), set[str]()
         self.found_as: set[str | None] = set()  # None if the work simply holds it
         self.unread: dict[object, list[object]] = {}  # attributes whose names no code has used yet
         self.seen: dict[int, object] = {}
         self.queue = collections.deque[object]()
+        self.data: list[object] = []  # entered last, so that it does not use up the visits
 
     def finds(self, work: Iterable[object]) -> bool:
         self.add(work)
-        while self.queue:
+        for _ in range(_VISITS_MAX):
+            while not self.queue and self.data:
+                self.add([self.data.pop()])
+            if not self.queue or None in self.found_as:
+                break
             self.visit(self.queue.popleft())
-        # Work that assigns the name first may have a transaction of its own.
-        return bool(self.found_as - self.assigned)
+        # Work that begins a transaction of its own may keep it under the same name.
+        return bool(self.found_as - (self.assigned if self.read & _WAYS_TO_BEGIN else set()))
 
     def add(self, objects: Iterable[object], name: str | None = None) -> None:
         for each in objects:
             if each is self.txn:
                 self.found_as.add(name)
             elif type(each).__flags__ & _MAY_HOLD_OTHERS and id(each) not in self.seen:
-                if len(self.seen) < _OBJECTS_MAX:
-                    self.seen[id(each)] = each
-                    self.queue.append(each)
+                self.seen[id(each)] = each
+                self.queue.append(each)
 
     def visit(self, each) -> None:
         kind = type(each)
@@ -108,19 +124,29 @@ class _Search:
             self.add([each.cr_frame, each.cr_await])
         elif kind is GeneratorType:
             self.add([each.gi_frame, each.gi_yieldfrom])
+        elif kind is AsyncGeneratorType:
+            self.add([each.ag_frame, each.ag_await])
         elif kind is TracebackType:
             self.add([each.tb_frame, each.tb_next])
         elif kind is contextvars.ContextVar:
             self.add([self.context.get(each)])
-        elif kind in _CONTAINERS or kind in _PLAIN_HOLDERS:
-            held = gc.get_referents(each)
-            self.add(held if len(held) <= _ITEMS_MAX else ())
         else:
-            for name, value in _attributes_of(each):
-                if type(name) is str and name in self.read:
-                    self.add([value], name)
-                else:
-                    self.unread.setdefault(name, []).append(value)
+            self.visit_object(each)
+
+    def visit_object(self, each: object) -> None:
+        if _is_holder(type(each)):
+            held = gc.get_referents(each)
+            if len(held) <= _ITEMS_MAX:
+                self.add(held)
+            else:  # a list gives its items backwards
+                self.data += held[:_ITEMS_MAX] if isinstance(each, list) else held[-_ITEMS_MAX:]
+        for name, value in _attributes_of(each):
+            # Python calls a special method without naming it.
+            is_special = type(value) is FunctionType and str(name).startswith("__")
+            if type(name) is str and (is_special or name in self.read):
+                self.add([value], name)
+            else:
+                self.unread.setdefault(name, []).append(value)
 
     def visit_code(self, code: CodeType, its_globals: dict[str, object]) -> None:
         if _is_pythons_own(its_globals.get("__name__")):

@@ -5,6 +5,7 @@ import dis
 import gc
 import inspect
 import sys
+import weakref
 from collections.abc import Iterator
 from types import FrameType, GeneratorType
 from typing import Any
@@ -13,9 +14,16 @@ from wharf._loose_ends import refuse
 from wharf._reach import would_find
 
 tokens: contextvars.ContextVar[tuple[object, ...]] = contextvars.ContextVar("wharf")
+# Those that have inherited a token, by id. From Python 3.14, asyncio's own list lacks tasks that have ended.
+started_tasks = weakref.WeakValueDictionary[int, Any]()
+
+
+def note_started(task: object) -> None:
+    started_tasks[id(task)] = task
 
 
 def _context_of(task: Any) -> contextvars.Context:
+    task = next(iter(getattr(task, "_children", ())), task)  # of a `gather`
     if hasattr(task, "get_context"):  # from Python 3.12
         return task.get_context()
     held = [getattr(task, "_context", None), *gc.get_referents(task)]
@@ -40,6 +48,8 @@ def _pending_work() -> Iterator[tuple[object, list[object], contextvars.Context]
             yield handle._callback, [handle._callback, handle._args], handle._context
     for task in asyncio.all_tasks(loop) - {asyncio.current_task(loop)}:
         yield task, [task.get_coro()], _context_of(task)
+        for callback, context in getattr(task, "_callbacks", None) or ():
+            yield callback, [callback], context
 
 
 def refuse_pending_work(txn: object, token: object) -> None:
@@ -49,12 +59,16 @@ def refuse_pending_work(txn: object, token: object) -> None:
 
 
 def refuse_failed_tasks(txn: object, token: object) -> None:
-    """Those that something still holds. From Python 3.14, no list has them."""
+    """Those that are still held. A `gather` is found only among the block's variables."""
     asyncio: Any = sys.modules.get("asyncio")
     if getattr(asyncio, "_get_running_loop", lambda: None)() is None:
         return
-    for task in list(getattr(asyncio.tasks, "_all_tasks", getattr(asyncio.tasks, "_scheduled_tasks", ()))):
-        if token in tokens_of_failed(task) and would_be_missed(task, txn):
+    block = sys._getframe().f_back
+    started = [each() for each in started_tasks.valuerefs()]
+    task: Any
+    for task in [*started, *(block.f_locals.values() if block else ())]:
+        is_future = issubclass(type(task), asyncio.Future)
+        if is_future and token in tokens_of_failed(task) and would_be_missed(task, txn):
             refuse(task)
 
 
