@@ -24,9 +24,23 @@ Onlookers cannot see that word, and a paused relay keeps its lock. So the lock's
 - A candidate's own pause counted towards its wait, though the relay could have listened unasked meanwhile. The wait now starts again after a gap of 0.25 s.
 - A candidate that stood back for another dropped the silent hosts for good, though the old primary could pass a roll call meanwhile. It now asks them again.
 
+## Callers that wait
+
+Release 0.9.1 counted every turn of the relay's loop, [even one that answered nobody](bugs/relay-that-answered-nobody-kept-its-lease.md).
+
+| option | verdict |
+|---|---|
+| A lease that the other hosts grant | As above. A standby that is down grants nothing, and looks just like one that is being promoted behind a full backlog |
+| Hold the lease back until every caller has been greeted | One idle connection, as from a port scanner, would stop the primary |
+| **Count only turns that leave no caller waiting, and begin again if one is dropped** | Chosen. Such a turn has answered all that had arrived, so what is left to do is the caller's |
+| The candidate begins its wait again when a handshake shows the cluster's key | Written, and taken back. A relay of another database with the same key would put the promotion off for ever |
+
+The cost is that a flood can end a lease: more than 64 connections that have not greeted and a new one in every half second, or more than 16 in every turn, for 4 s. The primary then takes its roll call.
+The rule still counts on a candidate's handshake crossing the network within a second. A call that the network loses, or the kernel because 4,096 others wait, is a case of a host that is cut off. So is a candidate with the wrong key.
+
 ## The checks
 
-`lease.pml` holds in 4,214 states with a lease of 5 ticks, and in 41,399 with 10. It finds each of its seven mistakes.
+`lease.pml` holds in 4,214 states with a lease of 5 ticks, and in 41,399 with 10. It finds each of its eight mistakes.
 The simulator draws leases from 20 ms, so that its pauses and kills outlast them, and fails if a write that began after one is confirmed. The planted bug is `lease_never_ends`. It still does not run a promotion's roll call, which `Promotion.Finds…` do on real processes.
 
 Its author, a model, also ran 24 forced promotions on real processes, while the primary's relay was killed or paused again and again, and ran for at most 40 ms in between. The new primary was then killed, so that no news could come.

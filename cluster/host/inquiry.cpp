@@ -36,24 +36,27 @@ std::optional<Greeting> greet(const RelayOptions& options, const std::string& ad
   size_t wrong_keys = 0;
   std::string failure = "it did not greet in time";
   std::optional<platform::Nanos> asked_at;
+  bool has_dialled = false;
   const bool promotes = purpose == Purpose::promote || purpose == Purpose::replace;
   for (Time end = steady_now() + (promotes ? promotion_wait_max : greeting_wait_max);;
        std::this_thread::sleep_for(options.settings.tick())) {
-    // A relay may have listened, and so extended its lease, while nobody asked.
+    // A relay may have listened, and so extended its lease, while nobody asked, as during a pause or the first look-up of its name.
     const Time now = steady_now();
     if (const std::optional<platform::Nanos> last = std::exchange(asked_at, platform::uptime());
-        purpose == Purpose::replace && (!last || *asked_at - *last > asking_gap_max))
+        purpose == Purpose::replace && (!last || !has_dialled || *asked_at - *last > asking_gap_max))
       end = steady_now() + Time(silence_outlasting_a_lease / platform::microsecond);
     if (now >= end) break;
     try {
       if (connection) {
         if (auto theirs = connection->greet()) return theirs;
       } else if (auto socket = dialer.dial(address)) {
+        has_dialled = true;
         connection.emplace(tls, std::move(*socket), ours, wrong_keys);
       }
     } catch (const ReachedItself&) {
       return Greeting{.from = options.name};
     } catch (const Refused& refused) {
+      has_dialled = true;
       failure = refused.what();
       if (promotes && dynamic_cast<const OtherVersion*>(&refused) != nullptr)
         throw Refused("a host of another release is still there, at " + address + "; upgrade it first");

@@ -75,7 +75,6 @@ void LaggingHost::shut_if_in_doubt(const Answer& answer) {
 
 bool LaggingHost::tend(const Status& status, Time now) {
   const platform::Nanos uptime = platform::uptime();
-  listening_.note_turn(uptime);
   extend_lease();
   state_.status = status;
   if (engine_.has_history()) copied_term_.reset();

@@ -24,6 +24,8 @@ class LaggingHost final : public RollCallHost {
   uint64_t known_term() const override { return machine_.known_term(); }
   void hear(const Answer& answer) override;
   void admit(const Name& standby) override;
+  void note_callers_served() override { listening_.note_turn(platform::uptime()); }
+  void note_caller_dropped() override { listening_.begin_again(); }
 
   // Call it about once a tick. Says whether a roll call has just been passed.
   bool tend(const Status& status, Time now);

@@ -3,7 +3,8 @@
 //
 // A lease starts at a moment such that any promotion which had begun to wait for this host by then is refused. There are three kinds:
 //
-// 1. One since which the relay has listened for long enough to answer a host that keeps asking. This only extends a lease that still runs.
+// 1. One since which the relay has served every caller often enough to answer a host that keeps asking, and has dropped none. This only
+//    extends a lease that still runs.
 // 2. The start of the last round of a roll call, in which no host was a candidate.
 // 3. Any at which the list names no other host. The lease is then endless, until one is to be listed.
 //
@@ -28,12 +29,16 @@ class Listening {
  public:
   explicit Listening(platform::Nanos lease) : needed_(lease / listenings_in_a_lease) {}
 
-  // Call it after each turn of the relay's loop. A long turn counts for little, since an answer takes several.
+  // Call it after each turn of the relay's loop that has left no caller waiting. A long turn counts for little, since an answer takes several.
   void note_turn(platform::Nanos now) {
     if (!began_at_) began_at_ = turned_at_ = now;
     listened_ += std::min(now - std::exchange(turned_at_, now), needed_ / 5);
     if (listened_ < needed_) return;
     since_ = std::exchange(began_at_, now);
+    listened_ = 0;
+  }
+  void begin_again() {
+    began_at_.reset();
     listened_ = 0;
   }
   std::optional<platform::Nanos> since() const { return since_; }

@@ -9,6 +9,7 @@ namespace wharf::cluster {
 namespace {
 
 constexpr int strangers_max = 64;  // connections that have not yet greeted
+constexpr int accepts_max = 16;    // in one turn, since their handshakes hold up the links
 constexpr Time log_repeat_gap = std::chrono::seconds(10);
 constexpr Time key_look_gap = std::chrono::seconds(1);
 constexpr Time rival_look_gap = std::chrono::seconds(1);
@@ -93,6 +94,8 @@ void Relay::turn(std::unique_lock<std::mutex>* lock, const StayAwake& stay_awake
   accept();
   dial_peers();
   for (Link& link : links_) attempt(link, [&] { read(link); });
+  drop_surplus_strangers();
+  if (host_ != nullptr && !has_callers_) host_->note_callers_served();
   carry_out(participant_->step(protocol_now()));
   links_.remove_if([](const Link& link) { return link.is_closed; });
 }
@@ -173,7 +176,8 @@ bool Relay::has_somewhere_to_join() const {
 
 void Relay::wait(std::unique_lock<std::mutex>* lock, const StayAwake& stay_awake) {
   std::vector<pollfd> waits{{bell_.number(), POLLIN, 0}, {listener_ ? listener_->number() : -1, POLLIN, 0}};
-  if (steady_now() < accept_at_) waits.back().events = 0;
+  const bool looks_for_callers = steady_now() >= accept_at_;
+  if (!looks_for_callers) waits.back().events = 0;
   for (const Link& link : links_) {
     waits.push_back({link.connection->descriptor(), POLLIN, 0});
     if (link.connection->awaits_room()) waits.back().events |= POLLOUT;
@@ -184,7 +188,7 @@ void Relay::wait(std::unique_lock<std::mutex>* lock, const StayAwake& stay_awake
   eventfd_t rings = 0;
   if (found++->revents != 0 && eventfd_read(bell_.number(), &rings) != 0)
     refuse_with_errno("read the relay's bell");
-  has_callers_ = found++->revents != 0;
+  has_callers_ = found++->revents != 0 || !looks_for_callers;
   for (Link& link : links_)
     link.is_ready = found++->revents != 0 || link.has_more || link.connection->has_queued();
 }
@@ -230,17 +234,27 @@ void Relay::tend_keys() try {
 }
 
 void Relay::accept() try {
-  if (!has_callers_) return;
-  if (auto socket = accept_from(listener_.value())) add_link(std::move(*socket), {}, {});
-  // The oldest makes way, so that idle strangers cannot keep a member out.
-  const auto is_stranger = [](const Link& link) { return link.peer.empty(); };
-  if (std::ranges::count_if(links_, is_stranger) <= strangers_max) return;
-  log("too many connections have not greeted; closing the oldest");
-  close(*std::ranges::find_if(links_, is_stranger));
+  if (!has_callers_ || steady_now() < accept_at_) return;
+  for (int count = 0; has_callers_ && count < accepts_max; ++count) {
+    std::optional<Descriptor> socket = accept_from(listener_.value());
+    has_callers_ = socket.has_value();
+    if (socket) add_link(std::move(*socket), {}, {});
+  }
 } catch (const Refused& refused) {
   log(refused.what());
+  if (host_ != nullptr) host_->note_caller_dropped();  // if it got that far
   // The caller still waits, and would end every sleep at once.
   accept_at_ = steady_now() + options_.settings.heartbeat;
+}
+
+// The oldest make way, so that idle strangers cannot keep a member out.
+void Relay::drop_surplus_strangers() {
+  const auto is_stranger = [](const Link& link) { return link.peer.empty() && !link.is_closed; };
+  while (std::ranges::count_if(links_, is_stranger) > strangers_max) {
+    log("too many connections have not greeted; closing the oldest");
+    close(*std::ranges::find_if(links_, is_stranger));
+    if (host_ != nullptr) host_->note_caller_dropped();
+  }
 }
 
 void Relay::dial_peers() {

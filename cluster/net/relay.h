@@ -117,6 +117,7 @@ class Relay {
   void wait_for(std::span<pollfd> waits, std::unique_lock<std::mutex>* lock, const StayAwake& stay_awake);
   void tend_keys();
   void accept();
+  void drop_surplus_strangers();
   void dial_peers();
   void close_links_to_old_addresses(const Record& record);
   void dial(const Name& peer, const std::string& address);
@@ -160,7 +161,7 @@ class Relay {
   std::list<Link> links_;
   std::map<std::string, std::string> failures_;
   std::optional<Time> step_within_;
-  bool has_callers_ = false;
+  bool has_callers_ = false;                    // that may wait to be accepted
   std::map<std::string, size_t> failed_dials_;  // by address, for the choice of a key
   Time read_keys_at_{};
   Time accept_at_{};

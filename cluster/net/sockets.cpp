@@ -87,9 +87,11 @@ Descriptor listen_on(const std::string& address) {
 }
 
 std::optional<Descriptor> accept_from(const Descriptor& listener) {
-  const int accepted = accept4(listener.number(), nullptr, nullptr, socket_flags);
-  if (accepted < 0 && (errno == EAGAIN || errno == ECONNABORTED)) return std::nullopt;
-  return Descriptor(accepted, "accept a connection");
+  for (;;) {
+    const int accepted = accept4(listener.number(), nullptr, nullptr, socket_flags);
+    if (accepted < 0 && errno == EAGAIN) return std::nullopt;
+    if (accepted >= 0 || errno != ECONNABORTED) return Descriptor(accepted, "accept a connection");
+  }
 }
 
 Descriptor dial(const Endpoint& endpoint) {

@@ -43,6 +43,10 @@ class RollCallHost {
   virtual void hear(const Answer& answer) = 0;
   // Before a standby's link to this open primary carries anything. Throws Refused.
   virtual void admit(const Name& standby) = 0;
+  // Any caller may be a host that asks before its promotion. The first is for each turn in which the loop has accepted every caller
+  // that waited, and answered all that they had sent. The second is for one that it has hung up on, and not greeted.
+  virtual void note_callers_served() = 0;
+  virtual void note_caller_dropped() = 0;
 };
 
 }  // namespace wharf::cluster

@@ -1,4 +1,6 @@
 // A host that is told of a later primary stops, and nobody is promoted beside a live one.
+#include <sys/resource.h>
+
 #include <list>
 #include <thread>
 
@@ -6,7 +8,9 @@
 #include "host/glance.h"
 #include "host/lagging_host.h"
 #include "net/connection.h"
+#include "net/relay.h"
 #include "refusals.h"
+#include "stand_in.h"
 #include "support/error_of.h"
 #include "support/handle_of.h"
 #include "support/roll_call.h"
@@ -45,7 +49,10 @@ class NewsOfASuccessor : public testing::Test {
 
   RealEngine& engine() { return engine_.value(); }
   LaggingHost& host() { return host_.value(); }
-  void tend(Time now) { host().tend({}, now); }
+  void tend(Time now) {
+    host().note_callers_served();
+    host().tend({}, now);
+  }
   void hear_quorum(uint64_t term) {
     host().hear({.from = "b", .is_in_quorum = true, .asked_at = now_, .known_term = term});
   }
@@ -188,6 +195,86 @@ TEST(Listening, CountsOnlyFromBeforeSeveralTurns) {
   EXPECT_EQ(listening.since(), 50'000);
 }
 
+TEST(Listening, BeginsAgainOnceACallerIsDropped) {
+  Listening listening(1000);
+  for (const platform::Nanos now : {0, 20, 40, 60, 80}) listening.note_turn(now);
+  listening.begin_again();
+  for (const platform::Nanos now : {100, 120, 140, 160, 180}) listening.note_turn(now);
+  EXPECT_EQ(listening.since(), std::nullopt);
+  listening.note_turn(200);
+  EXPECT_EQ(listening.since(), 100);
+}
+
+// A relay whose turns the test takes, and which tells the test what it would tell its lease.
+class Callers : public testing::Test, public RollCallHost {
+ protected:
+  Callers() {
+    create_key_file(directory_.file("key"));
+    relay_.emplace(RelayOptions{.name = "a",
+                                .listen = port_.address(),
+                                .address = port_.address(),
+                                .key_file = directory_.file("key"),
+                                .log = [](const std::string& /*line*/) {}},
+                   engine_);
+    relay().report_to(*this);
+  }
+
+  Standing standing() const override { return {}; }
+  uint64_t known_term() const override { return 0; }
+  std::vector<std::string> addresses_to_ask(Time /*now*/) override { return {}; }
+  void hear(const Answer& /*answer*/) override {}
+  void admit(const Name& /*standby*/) override {}
+  void note_callers_served() override { ++served_; }
+  void note_caller_dropped() override { ++dropped_; }
+
+  Relay& relay() { return relay_.value(); }
+  Descriptor call() const {
+    Descriptor socket = dial(look_up(port_.address()).front());
+    pollfd wait{socket.number(), POLLOUT, 0};
+    await("a connection", [&] { return poll(&wait, 1, 0) == 1; });
+    return socket;
+  }
+
+  wharf::test::TempDir directory_;
+  Port port_;
+  StandIn engine_;
+  std::optional<Relay> relay_;
+  int served_ = 0;
+  int dropped_ = 0;
+};
+
+TEST_F(Callers, NoTurnCountsUntilTheLastOfABacklogHasBeenAnswered) {
+  for (int count = 0; count < 60; ++count) call();  // as health checks do
+  const TlsContext tls(read_key_file(directory_.file("key")));
+  Connection candidate(tls, call(), {.from = an_inquirer, .to = the_primary});
+  ASSERT_FALSE(candidate.greet());
+  await("a turn that counts", [&] {
+    relay().turn();
+    return served_ != 0;
+  });
+  // The relay takes no further turn.
+  await("its part of the handshake",
+        [&] { return candidate.greet() || candidate.stream().bytes_arrived() != 0; });
+  EXPECT_EQ(dropped_, 0);
+}
+
+TEST_F(Callers, IdleOnesCostNothingUntilOneMustMakeWay) {
+  std::list<Descriptor> idle;
+  const auto add_idle = [&](int count) {
+    while (count-- > 0) idle.push_back(call());
+    await("a turn that counts", [&, before = served_] {
+      relay().turn();
+      return served_ != before;
+    });
+  };
+  add_idle(10);
+  EXPECT_EQ(dropped_, 0);
+  await("one to be dropped", [&] {
+    add_idle(10);
+    return dropped_ != 0;
+  });
+}
+
 class Promotion : public testing::Test {
  protected:
   Promotion() {
@@ -263,6 +350,16 @@ TEST_F(Promotion, FindsThePrimaryShutIfItsRelayIsPausedAndItStaysSoIfItWakesAlon
   std::this_thread::sleep_for(1s);  // in which it has listened
   EXPECT_EQ(error_of_a_write(a_), Errc::busy);
   EXPECT_EQ(error_of_a_read(a_), Errc::busy);
+}
+
+TEST_F(Promotion, FindsThePrimaryShutIfItsRelayRunsButCanAcceptNobody) {
+  for (Site* host : {&b_, &c_}) host->kill();
+  const rlimit few_files{.rlim_cur = 8, .rlim_max = 8};  // enough for `poll`, which also heeds the limit
+  ASSERT_EQ(prlimit(a_.relay_id(), RLIMIT_NOFILE, &few_files, nullptr), 0);
+  force(b_);
+  EXPECT_EQ(error_of_a_write(a_), Errc::busy);
+  EXPECT_EQ(error_of_a_read(a_), Errc::busy);
+  a_.check();
 }
 
 TEST_F(Promotion, APrimaryWhoseRelayRunsOutlastsItsLeaseWithNoStandby) {

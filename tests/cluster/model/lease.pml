@@ -10,6 +10,7 @@
 #define REVIVED 5                 /* a lease that has run out is extended, with no roll call */
 #define DATED_FROM_THE_OPENING 6  /* and not from the roll call's last round */
 #define ASKED_WITH_A_BREAK 7      /* the candidate's own pause counts towards its wait */
+#define CALLER_LEFT_WAITING 8     /* a turn counts though it has not served every caller */
 
 byte lease = LEASE;  /* in the shared memory */
 byte began;          /* these are in the relay's memory */
@@ -45,6 +46,7 @@ end:
        :: tick(0, 1)
        :: tick(1, 0)
        :: tick(1, 1)
+       :: tick(0, 1); has_listened = has_listened || BUG == CALLER_LEFT_WAITING
        :: began = LEASE; has_listened = (BUG == EXTENDED_UNHEARD)
        :: has_listened && began > 0 && (lease > 0 || BUG == REVIVED) -> to_write = began; is_writing = 1
        :: is_writing -> is_writing = 0; lease = (BUG == DATED_FROM_THE_WRITE -> LEASE : (to_write > lease -> to_write : lease))

@@ -179,6 +179,7 @@ class Relay {
     const Call call(world_);
     host_.tended_at = world_.now();
     try {
+      lagging.note_callers_served();
       lagging.tend(node_->status(), loop_.now());
     } catch (const Error& error) {
       call.require_excuse(error);
