@@ -73,14 +73,14 @@ bool TicketQueue::is_first_to_see_standstill() const {
          state_.sighted.compare_exchange(seen, {seen.key, now});
 }
 
-// To let in all who are before this one would bring back the crowd. But nobody sleeps on the bell of one that is dead or paused, so any
-// number of those are passed.
+// To let in all who wait would bring back the crowd. But nobody sleeps on the bell of one that is dead or paused, so any number of those
+// are passed, behind this one too.
 void TicketQueue::write_off_the_front() const noexcept {
   reached("commit.writes_off_the_front");
-  const uint64_t own = ticket_.value_or(0), counted = state_.counted.load();
+  const uint64_t end = state_.tickets.load(), counted = state_.counted.load();
   uint64_t next = counted - std::min<uint64_t>(counted, state_.seats.size() / 2);
-  for (int woken = 0; next < own && woken < woken_at_a_standstill; ++next) woken += count(next).value_or(0);
-  state_.counted.raise(std::min(next, own));
+  for (int woken = 0; next < end && woken < woken_at_a_standstill; ++next) woken += count(next).value_or(0);
+  state_.counted.raise(std::min(next, end));
 }
 
 void TicketQueue::leave() noexcept {
