@@ -164,6 +164,7 @@ TEST_F(Store, WithNoRoomToGrowRowsCanStillBeChangedErasedAndCheckpointed) {
   db().checkpoint();
   const Database keeps_the_side_files = Database::open(path(), options_);
   reopen();  // ends our background thread, which has no limit and could grow the file past the child's
+  const Shared<std::atomic<uint64_t>> commits;
   Child child([&] {
     Database database = Database::open(path(), options_);
     signal(SIGXFSZ, SIG_IGN);
@@ -171,16 +172,20 @@ TEST_F(Store, WithNoRoomToGrowRowsCanStillBeChangedErasedAndCheckpointed) {
     ASSERT_EQ(setrlimit(RLIMIT_FSIZE, &limit), 0);
     const auto put = [&](uint64_t number, uint64_t seed) {
       database.update([&](Transaction& change) { change.put(table_, key_of(number), patterned(100, seed)); });
+      ++*commits;
     };
     const auto fill = [&] {
       for (uint64_t number = 40'000; number < 100'000; ++number) put(number, number);
     };
     EXPECT_THAT(fill, FailsWith(Errc::no_space));
     for (uint64_t round = 0; round < 3000; ++round) put(random_.below(40'000), round);
-    for (uint64_t number = 0; number < 40'000; number += 40)
+    for (uint64_t number = 0; number < 40'000; number += 40, ++*commits)
       database.update([&](Transaction& change) { change.erase(table_, key_of(number)); });
     database.checkpoint();
   });
+  // It makes some 10,000 syncs in turn, so each commit has a limit and their sum has none.
+  for (uint64_t seen = 0; !child.has_ended(); seen = *commits)
+    ASSERT_TRUE(eventually([&] { return child.poll() || *commits != seen; }));
   EXPECT_TRUE(child.succeeds());
   EXPECT_THAT(check(db()).damage, testing::IsEmpty());
 }
