@@ -21,6 +21,9 @@ class Injector {
   void at_commit();
   void count_named_steps() const;  // once, at the end of the run
   bool has_reached(std::string_view step) const { return named_steps_.contains(step); }
+  bool has_reached_since(std::string_view step, Nanos time) const {
+    return has_reached(step) && named_steps_.at(step).last_at >= time;
+  }
 
   void heal();                       // ends every pause and disk fault
   void stop();                       // and brings no more
@@ -55,6 +58,7 @@ class Injector {
   struct NamedStep {
     uint32_t visits = 0;
     bool favourite = false;
+    Nanos last_at = 0;
   };
   struct Pause {
     Process* process;

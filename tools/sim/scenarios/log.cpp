@@ -103,6 +103,16 @@ void troubled_company(Plan& plan) {
                  {.step = "flush.gives_way", .fault = Fault::cut_power, .one_in = 12}};
 }
 
+// The one who keeps the time is paused, and then so is one whom it expects. The rest have only each other.
+void absent_company(Plan& plan) {
+  cast(plan, {4, 1, 300}, {{blind_write, 1}});
+  plan.sync_time = 2 * millisecond;
+  plan.script = {{.step = "flush.keeps_time", .fault = Fault::pause},
+                 {.step = "commit.before_order", .fault = Fault::pause},
+                 {.step = "flush.before_publish"},
+                 {.step = "commit.before_order", .fault = Fault::wake}};
+}
+
 void cut_after_reset(Plan& plan) {
   cast(plan, {3, 1, 100}, {{update_deferred, 4}, {checkpoint, 1}});
   open_generations_often(plan);
@@ -190,6 +200,13 @@ void archived_crash_loop(Plan& plan) {
                  {.step = "flush.before_publish", .fault = Fault::kill, .delay_max = 20}};
 }
 
+// A compaction has marked the kept log for the last close to remove. A crash comes first, and its recovery must make room.
+void crash_after_compaction(Plan& plan) {
+  cast(plan, {1, 4, 12}, {{update, 3}, {archive, 2}, {compact, 1}}, Ending::kill_all);
+  plan.unusual_one_in = 1;
+  plan.choices = {"open.without_reserve"};
+}
+
 // After such a recovery's checkpoint, the disk fails to store the header that names the new horizon. That header is evicted
 // once the next recovery has seen it.
 void evicted_after_lone_checkpoint(Plan& plan) {
@@ -217,11 +234,13 @@ Scenarios log_scenarios() {
       {"reader-across-reset", reader_across_reset},
       {"troubled-residents", troubled_flush_threads},
       {"troubled-company", troubled_company},
+      {"absent-company", absent_company},
       {"cut-after-reset", cut_after_reset},
       {"garbled-after-reset", garbled_after_reset},
       {"cut-before-any-sync", with_early_sleeper<cut_after_reset>},
       {"garbled-before-any-sync", with_early_sleeper<garbled_after_reset>},
       {"archived-crash-loop", archived_crash_loop},
+      {"crash-after-compaction", crash_after_compaction},
       {"evicted-after-lone-checkpoint", evicted_after_lone_checkpoint},
       {"rotting-log", rotting_log},
       {"evicted-repair", evicted_repair},

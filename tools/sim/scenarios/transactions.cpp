@@ -48,13 +48,20 @@ void dead_publisher(Plan& plan) {
   plan.script = {{.step = "txn.before_publish"}, {.step = "commit.after_order", .fault = Fault::kill}};
 }
 
+// Members of one row and of two take turns in a table whose leaves often split.
+void splitting_batches(Plan& plan) {
+  cast(plan, {1, 1, 150}, {{update_many, 1}});
+  plan.keys = 16;
+  plan.value_bytes_max = 200;
+}
+
 }  // namespace
 
 Scenarios transactions_scenarios() {
   return {
       {"contended-gate", contended_gate},   {"dead-holders", dead_holders},
       {"evicted-holders", evicted_holders}, {"slow-update", slow_update},
-      {"dead-publisher", dead_publisher},
+      {"dead-publisher", dead_publisher},   {"splitting-batches", splitting_batches},
   };
 }
 

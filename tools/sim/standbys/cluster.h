@@ -78,7 +78,7 @@ struct Cluster {
   World& world;
   const bool by_quorum = world.plan.focus != "standbys";
   const bool has_light_work = sim::has_light_work(world.plan);
-  const bool forwards = world.plan.focus == "forwarding";
+  const bool forwards = every_host_writes(world.plan);
   const cluster::Settings settings;
   const Nanos lease =
       std::array{20 * millisecond, 60 * millisecond, cluster::lease_length}[world.plan.seed / 2 % 3] +

@@ -57,6 +57,7 @@ void Client::update_many() {
   finish(false);
   world_.injector.at_commit();
   attempt_.asks_about_what_was_seen = !ticket_wrote_;
+  if (!ticket_wrote_) attempt_.ticket_time = 0;
   note_number(tickets.back().position, database_.point_of(tickets.back()), false);
 }
 

@@ -381,6 +381,7 @@ void Client::await_ticket() {
   if (!ticket_) return;
   const Ticket ticket = *ticket_;
   attempt_.asks_about_what_was_seen = !ticket_wrote_;
+  attempt_.ticket_time = world_.ticket_times.at(ticket.position);
   const Ticket asked = world_.random.one_in(3) ? Ticket{ticket.token} : ticket;
   if (world_.random.one_in(2)) {
     database_.wait(asked);
@@ -414,6 +415,7 @@ void Client::ask_about_any_ticket() {
   const bool is_inherited = history.descends_from(record.epoch);
   const bool wrote = record.position != record.snapshot;
   attempt_.asks_about_what_was_seen = !wrote;
+  attempt_.ticket_time = world_.ticket_times.at(record.position);
   const bool is_whole = world_.random.one_in(3);
   const bool must_be_known = is_inherited && record.position <= history.durable_by_epoch()[record.epoch];
   const Ticket asked =
@@ -431,7 +433,7 @@ void Client::ask_about_any_ticket() {
     if (error.code() != Errc::outcome_unknown || is_too_early) throw;
     if (!says_lost(error) && !says_forgotten(error)) throw;
     if (record.epoch == history.epoch()) history.note_called_lost(record.position);
-    if (must_be_known && (says_lost(error) || !has_forgotten_epochs(world_)))
+    if (must_be_known && (says_lost(error) || !has_forgotten_epochs(world_, *attempt_.ticket_time)))
       world_.violate("transaction ", record.id, " is durable, but its ticket was refused: ", error.what());
     return;
   }

@@ -85,7 +85,7 @@ bool excused(World& world, const Error& error, const Attempt& attempt) {
       // It may have seen only an earlier epoch, or a sign of a rollback may have ended its own.
       if (says_forgotten(error))
         return (attempt.asks_about_what_was_seen || injector.has_reached("history.renews_epoch")) &&
-               has_forgotten_epochs(world);
+               has_forgotten_epochs(world, attempt.ticket_time.value_or(attempt.start));
       return may_time_out(world, attempt) || interrupted ||
              full_disk_keeps_log_in_doubt(world, error, attempt);
     case Errc::interrupted:
@@ -147,9 +147,9 @@ bool says_lost(const Error& error) {
          std::string_view(error.what()).find("with ticket") != std::string_view::npos;
 }
 
-bool has_forgotten_epochs(const World& world) {
+bool has_forgotten_epochs(const World& world, Nanos since) {
   const Injector& injector = world.injector;
-  return injector.has_reached("history.forgets") &&
+  return injector.has_reached_since("history.forgets", since) &&
          (injector.disk_full_since(1) || injector.has_had_io_error());
 }
 

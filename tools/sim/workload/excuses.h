@@ -14,6 +14,7 @@ struct Attempt {
   Nanos start = 0;
   Tick called = 0;
   Record* record = nullptr;
+  std::optional<Nanos> ticket_time{};  // when the commit began that it asks about, unless that is its own
   bool opening = false;
   bool starting_bulk_load = false;
   bool asks_about_what_was_seen = false;  // by the ticket of a transaction that wrote nothing
@@ -44,7 +45,7 @@ std::optional<bool> judge_kept_rows(const World& world, const Error& error, Nano
 // The two final answers that a ticket can get in place of a confirmation.
 bool says_forgotten(const Error& error);
 bool says_lost(const Error& error);
-// Whether a full or failing disk has kept an epoch out of the history.
-bool has_forgotten_epochs(const World& world);
+// Whether a full or failing disk has kept an epoch out of the history. Only a later commit can do that to a commit's epoch.
+bool has_forgotten_epochs(const World& world, Nanos since = 0);
 
 }  // namespace wharf::sim
