@@ -353,6 +353,9 @@ TEST_F(Promotion, FindsThePrimaryShutIfItsRelayIsPausedAndItStaysSoIfItWakesAlon
 }
 
 TEST_F(Promotion, FindsThePrimaryShutIfItsRelayRunsButCanAcceptNobody) {
+#ifdef __SANITIZE_ADDRESS__
+  GTEST_SKIP() << "with no descriptor for its pipe, the sanitizer takes every object for one of a wrong type";
+#endif
   for (Site* host : {&b_, &c_}) host->kill();
   const rlimit few_files{.rlim_cur = 8, .rlim_max = 8};  // enough for `poll`, which also heeds the limit
   ASSERT_EQ(prlimit(a_.relay_id(), RLIMIT_NOFILE, &few_files, nullptr), 0);
