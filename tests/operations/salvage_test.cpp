@@ -7,7 +7,9 @@
 #include "ops/salvage/raw_pages.h"
 #include "ops/salvage/tolerant_walk.h"
 #include "platform/instrumented/hooks.h"
+#include "replica/tap.h"
 #include "store/root.h"
+#include "support/handle_of.h"
 #include "tree/catalog.h"
 #include "tree/cursor.h"
 
@@ -333,6 +335,29 @@ TEST_F(Salvage, OfAClosedDatabaseKeepsNoWriterOutAndStartsAgainAfterOne) {
   EXPECT_TRUE(report.losses.empty());
   expected_["late"] = {{"k", "v"}};
   EXPECT_TRUE(contents_of(target_) == expected_);
+}
+
+TEST_F(Salvage, NorDoesOneOfAClosedDatabaseThatKeepsItsLog) {
+  {
+    Database database = Database::open(path_, tiny_options());
+    replica::keep_log_of_lone(handle_of(database), 64 << 20);
+    put_rows(database, "kept", expected_["kept"] = {{"k", "v"}});
+  }
+  ASSERT_TRUE(read_file_header(open_file(path_)).value().needs_log());
+  for (const bool writes : {false, true}) {
+    bool has_opened = false;
+    const SalvageReport report = salvage(path_, target_, [&](const Progress& /*progress*/) {
+      if (std::exchange(has_opened, true)) return;
+      Database database = Database::open(path_, tiny_options());
+      for (int round = 0; writes && round < 3; ++round) {  // which reuses the blocks that the salvage reads
+        put_rows(database, "first", numbered_rows(3000, 90 + round));
+        database.checkpoint();
+      }
+    });
+    EXPECT_TRUE(has_opened && report.losses.empty());
+    EXPECT_TRUE(contents_of(target_) == (writes ? contents_of(path_) : expected_));
+    fs::remove(target_);
+  }
 }
 
 TEST_F(Salvage, LosesOnlyADamagedLeafOrValue) {

@@ -14,6 +14,7 @@
 #include "base/scope_exit.h"
 #include "files/pending_file.h"
 #include "files/quorum_file.h"
+#include "files/short_file.h"
 #include "files/side_files.h"
 #include "handle/handle.h"
 #include "handle/standby.h"
@@ -457,19 +458,20 @@ std::unique_ptr<Handle> try_to_join(const File& source) {
   }
 }
 
-SalvageReport salvage_files(const File& source, bool in_use, const platform::Path& target,
-                            const OnProgress& on_progress) {
-  const std::unique_ptr<RawPages> pages = RawPages::open(source, on_progress);
-  if (in_use) pages->add_doubt("it was read while in use, so rows may be from different times");
-  return copy_out({pages->reader(), pages->page_limit(), pages->stale_reads(), pages->doubts(),
-                   pages->lacks_checkpoints()},
-                  pages->sources(), target, on_progress);
+SalvageReport copy_out(RawPages& pages, const platform::Path& target, const OnProgress& on_progress) {
+  return copy_out(
+      {pages.reader(), pages.page_limit(), pages.stale_reads(), pages.doubts(), pages.lacks_checkpoints()},
+      pages.sources(), target, on_progress);
 }
 
 SalvageReport salvage_in_use(const File& source, const platform::Path& target,
                              const OnProgress& on_progress) {
   const std::unique_ptr<Handle> handle = try_to_join(source);
-  if (!handle) return salvage_files(source, true, target, on_progress);
+  if (!handle) {
+    const std::unique_ptr<RawPages> pages = RawPages::open(source, on_progress);
+    pages->add_doubt("it was read while in use, so rows may be from different times");
+    return copy_out(*pages, target, on_progress);
+  }
   const Handle::LanePtr lane = handle->lane();
   const auto pin = [&]() -> Lane& { return lane->pin(Start::durable), *lane; };
   const bool may_be_behind = caught([&] { pin_fresh(*handle, Fresh::latest, pin); }, Errc::busy).has_value();
@@ -480,27 +482,38 @@ SalvageReport salvage_in_use(const File& source, const platform::Path& target,
   return copy_out({pages, page_limit, 0, {}, false, may_be_behind}, std::array{&source}, target, on_progress);
 }
 
-// Nullopt unless the header shows a closed file. Nothing in one changes until it has been marked in use.
-std::optional<uint64_t> closed_mark_of(const File& source) {
+// Nullopt unless the header shows a clean close. Nothing in a closed file changes until it has been marked in use. If the close
+// kept the log, a new in-use mark or a checkpoint's tally voids the mark's lengths before any block or record that we need is reused.
+std::optional<ClosedMark> closed_mark_of(const File& source) {
   std::optional<FileHeader> header;
   unrecorded("a salvage reports what it could not read", [&] { header = read_file_header(source); });
-  return header && !header->needs_log() ? std::optional(header->closed.checksum) : std::nullopt;
+  if (!header || (header->needs_log() && kept_log_length(*header) == 0)) return std::nullopt;
+  return header->closed;
 }
 
-// With no lock, so that nobody waits. Nullopt, with nothing made, if someone has written to it meanwhile.
-std::optional<SalvageReport> try_salvage_closed(const File& source, uint64_t mark,
+// It gives up the lock, so that nobody waits. Nullopt, with nothing made, if someone has written to the files meanwhile.
+std::optional<SalvageReport> try_salvage_closed(const File& source, const ClosedMark& mark,
                                                 const platform::Path& target, const OnProgress& on_progress) {
+  const auto has_changed = [&] {
+    const std::optional<ClosedMark> now = closed_mark_of(source);
+    return !now || now->checksum != mark.checksum;
+  };
   bool changed = false;
   // The last report comes after the last read, and before the result has its name.
   const auto watch = [&](const Progress& progress) {
-    changed = closed_mark_of(source) != mark;
+    changed = has_changed();
     if (changed) fail(Errc::busy, source.path(), "has changed");
     if (on_progress) on_progress(progress);
   };
   try {
-    return salvage_files(source, false, target, watch);
+    // An opener writes to the end of a kept log before it changes the header, so that is found first.
+    std::unique_ptr<RawPages> pages = mark.log_bytes != 0 ? RawPages::open(source, watch) : nullptr;
+    Membership(source).withdraw();
+    if (!pages) pages = RawPages::open(source, watch);
+    return copy_out(*pages, target, watch);
   } catch (const Error& error) {
-    if (!changed && (error.code() != Errc::corrupt || closed_mark_of(source) == mark)) throw;
+    Membership(source).withdraw();
+    if (!changed && (error.code() != Errc::corrupt || !has_changed())) throw;
   }
   return std::nullopt;
 }
@@ -512,15 +525,13 @@ SalvageReport salvage_file(const std::filesystem::path& source, const std::files
       platform::File::open(platform::resolve_source(source.string()), platform::Access::read);
   if (!file) fail(Errc::not_found, source.string(), "there is no such file; check the path");
 
-  const Membership membership(*file);
-  if (!membership.try_freeze()) return salvage_in_use(*file, target_path, on_progress);
-  if (const std::optional<uint64_t> mark = closed_mark_of(*file)) {
-    membership.withdraw();
+  if (!Membership(*file).try_freeze()) return salvage_in_use(*file, target_path, on_progress);
+  if (const std::optional<ClosedMark> mark = closed_mark_of(*file)) {
     std::optional<SalvageReport> report = try_salvage_closed(*file, *mark, target_path, on_progress);
     return report ? std::move(*report) : salvage_in_use(*file, target_path, on_progress);
   }
   legacy::show_at_work(*file);  // or an upgrade that waits for us would blame an older release
-  return salvage_files(*file, false, target_path, on_progress);
+  return copy_out(*RawPages::open(*file, on_progress), target_path, on_progress);
 }
 
 }  // namespace
