@@ -6,7 +6,7 @@ The engine was that of 7f000fef, and of 05434a85 for the reruns, which adds only
 ## Findings
 
 **A backup failed beside a damaged page of nonces, if its handle had that page cached.** It did so in 23 of 45 trials, and the `wharf` command's backup mended each. The backup saw the damage on a cold lane, but its cleanup read the sound page from a warm one.
-It now cleans up on a cold lane, all 45 trials pass, and `ContainedDamage.DamagedNoncesStopNoBackup…` fails without that. **A compaction by such a handle failed too, and was not changed.** It reports the damage, and a backup mends that.
+It now cleans up on a cold lane, all 45 trials pass, and `CachedDamagedNonces.StopNoBackup` fails without that. **A compaction by such a handle failed too,** and was [fixed later](bugs/compaction-failed-beside-cached-nonces.md).
 
 **Forwarding seed 31210002227 failed by a fault of the simulator.** It raised a false alarm of damage, and an applier rightly gave `outcome_unknown`. The primary's note of that was excused, and the standby's note of the same error was not.
 

@@ -240,17 +240,31 @@ TEST_F(ContainedDamage, ADamagedListOfEpochsStopsNoCommitOrBackup) {
   EXPECT_THAT(check(db(), full_speed).damage, IsEmpty());
 }
 
-TEST_F(ContainedDamage, DamagedNoncesStopNoBackupByAHandleThatHasThemCached) {
-  create();
-  compact(db(), {.pace = full_speed});
-  const PageId id = look([](Handle&, Lane& lane) { return tree::read_root_record(lane).nonces_root; });
-  const uint64_t offset = stored(id).image_offset + 40;
-  std::ignore = db().snapshot().point();  // which reads that page
-  overwrite(path_, offset, std::string(1, static_cast<char>(~read_file(path_).at(offset))));
-  ASSERT_EQ(check(db(), full_speed).damage.at(0).owner, "the history's nonces");
+class CachedDamagedNonces : public ContainedDamage {
+ protected:
+  void SetUp() override {
+    ContainedDamage::SetUp();
+    create();
+    compact(db(), {.pace = full_speed});
+    const PageId id = look([](Handle&, Lane& lane) { return tree::read_root_record(lane).nonces_root; });
+    const uint64_t offset = stored(id).image_offset + 40;
+    std::ignore = db().snapshot().point();  // which reads that page
+    overwrite(path_, offset, std::string(1, static_cast<char>(~read_file(path_).at(offset))));
+    ASSERT_EQ(check(db(), full_speed).damage.at(0).owner, "the history's nonces");
+  }
+};
+
+TEST_F(CachedDamagedNonces, StopNoBackup) {
   backup(db(), dir_.file("full"), {.pace = full_speed});
   restore({dir_.file("full")}, dir_.file("restored"));
   EXPECT_EQ(contents_of(dir_.file("restored")), contents_of(db().snapshot()));
+  EXPECT_THAT(check(db(), full_speed).damage, IsEmpty());
+}
+
+TEST_F(CachedDamagedNonces, StopNoCompaction) {
+  const auto before = contents_of(db().snapshot());
+  compact(db(), {.pace = full_speed});
+  EXPECT_EQ(contents_of(db().snapshot()), before);
   EXPECT_THAT(check(db(), full_speed).damage, IsEmpty());
 }
 

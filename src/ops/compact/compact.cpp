@@ -54,7 +54,7 @@ class Compaction {
       : engine_(engine),
         handle_(engine.handle()),
         options_(options),
-        lane_(handle_.lane()),
+        lane_(handle_.cold_lane()),
         meter_(handle_.path(), options.pace, handle_.options().interrupted),
         packer_(handle_.packer(
             {.deadline = [this] { return handle_.deadline(); },
@@ -442,7 +442,7 @@ class Compaction {
   txn::Engine& engine_;
   Handle& handle_;
   const CompactOptions& options_;
-  Handle::LanePtr lane_;
+  std::unique_ptr<Lane> lane_;  // a page in the handle's cache would hide the damage that cleanup is to mend
   Meter meter_;
   Omissions omissions_;
   Packer packer_;
