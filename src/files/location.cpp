@@ -22,12 +22,15 @@ std::optional<uint64_t> id_if_in_lower_layer(const File& file) {
 }  // namespace
 
 Location::Location(const File& file)
-    : path(file.path()), lower_database_id(id_if_in_lower_layer(file)), only(fingerprint(file)) {}
+    : path(file.path()),
+      lower_database_id(id_if_in_lower_layer(file)),
+      is_copy(platform::test_for_copy_of(file)),
+      only(fingerprint(file)) {}
 
 bool Location::admits(const File& file) const {
   if (!only) return true;
   const Fingerprint found = fingerprint(file);
-  return found == only ||
+  return found == only || (is_copy && is_copy(file)) ||
          (found.first == only->first && lower_database_id && lower_database_id == database_id_in(file));
 }
 

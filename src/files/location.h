@@ -31,6 +31,8 @@ struct Location {
   platform::Path path;
   // Of a file in an overlay's lower layer. A writer's copy of it keeps its number, which no other file gets, but is born anew.
   std::optional<uint64_t> lower_database_id;
+  std::function<bool(const platform::File&)>
+      is_copy;  // for one with several names, whose copy gets another number
   std::optional<Fingerprint> only;
   bool is_judged = false;
   bool is_for_relay = false;  // which may open files from before their quorum (files/quorum_file.h)

@@ -43,18 +43,46 @@ TEST_F(UnseenWriters, OneAcrossAnOverlayKeepsTheReaderOut) {
   });
 }
 
-TEST_F(UnseenWriters, AReadersChildFollowsTheFileThatAnOverlayHasCopiedForOne) {
-  on_an_overlay([] {
+// With the parameter, the image's file has a second name, so that its copy gets another identity.
+class ReaderOfAnImage : public UnseenWriters, public testing::WithParamInterface<bool> {
+ protected:
+  static Database open_in_image() {
     for (const char* name : {"image", "work2", "both", "read-only"}) fs::create_directory(name);
-    put_rows(Database::open("image/db"), "t", {});
+    put_rows(Database::open("image/db"), "t", {{"key", "old"}});
+    if (GetParam()) fs::create_hard_link("image/db", "image/twin");
     std::this_thread::sleep_for(std::chrono::milliseconds(30));  // files' times are coarse
     fs::create_directory("top");
-    ASSERT_EQ(mount("none", "both", "overlay", 0, "lowerdir=image,upperdir=top,workdir=work2"), 0);
-    ASSERT_EQ(mount("both", "read-only", nullptr, MS_BIND, nullptr), 0);
-    ASSERT_EQ(mount(nullptr, "read-only", nullptr, MS_BIND | MS_REMOUNT | MS_RDONLY, nullptr), 0);
-    Database reader = Database::open("read-only/db", {.read_only = true});
-    put_rows(Database::open("both/db"), "t", {{"key", "new"}});
+    EXPECT_EQ(mount("none", "both", "overlay", 0, "lowerdir=image,upperdir=top,workdir=work2"), 0);
+    EXPECT_EQ(mount("both", "read-only", nullptr, MS_BIND, nullptr), 0);
+    EXPECT_EQ(mount(nullptr, "read-only", nullptr, MS_BIND | MS_REMOUNT | MS_RDONLY, nullptr), 0);
+    return Database::open("read-only/db", {.read_only = true});
+  }
+};
+INSTANTIATE_TEST_SUITE_P(, ReaderOfAnImage, testing::Bool());
+
+TEST_P(ReaderOfAnImage, FollowsTheCopyThatAnOverlayMakesForAWriterAndSoDoesItsChild) {
+  on_an_overlay([] {
+    Database reader = open_in_image();
+    Snapshot held = reader.snapshot();
+    for (const char* value : {"first", "second", "new"})
+      put_rows(Database::open("both/db"), "t", {{"key", value}});
     EXPECT_TRUE(Child([&] { EXPECT_EQ(contents_of(reader.snapshot())["t"]["key"], "new"); }).succeeds());
+    EXPECT_EQ(contents_of(reader.snapshot())["t"]["key"], "new");
+    EXPECT_EQ(contents_of(std::move(held))["t"]["key"], "old");
+  });
+}
+
+TEST_P(ReaderOfAnImage, FollowsNoFileThatIsMovedOverItAndNorDoesItsChild) {
+  on_an_overlay([] {
+    Database reader = open_in_image();
+    fs::copy_file("image/db", "both/other");
+    fs::rename("both/other", "both/db");
+    const auto expect_refusal = [&] {
+      EXPECT_THAT([&] { return reader.snapshot(); },
+                  FailsWith(Errc::incompatible, "open the database again"));
+    };
+    EXPECT_TRUE(Child(expect_refusal).succeeds());
+    expect_refusal();
   });
 }
 

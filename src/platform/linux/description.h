@@ -58,7 +58,8 @@ class Description {
   void spare_locks() {
     spares_locks_ = true;
   }  // so that they end with the last reference, and not with this one
-  void allow_new_identity() { identity_may_change_ = true; }  // then only its flags show that it is ours
+  // Then only its flags show that it is ours, and its device if it can write.
+  void allow_new_identity() { identity_may_change_ = true; }
   bool turn_into(const Description& other);  // and so they do after this. False with errno set
 
   // A daemon may close every descriptor, and its next files then get the same numbers. These throw Errc::io

@@ -77,17 +77,14 @@ FileTime birth_of_mount(int directory) {
 }  // namespace
 
 // The kernel does not tell a file's layer. But an overlay's top directory has the upper layer's time of birth, and
-// whatever is in that layer has changed since. A file with several names does not count: its copy gets another identity, so
-// a reader that had not caused the copy could not follow it.
+// whatever is in that layer has changed since.
 uint64_t bytes_copied_to_write(const Path& path) {
   const At at(path);
   Description directory;
   struct statx status {};
   if (!open_parent(directory, at, O_PATH) ||
       static_cast<uint32_t>(file_system_of(directory.descriptor(), path).f_type) != overlay ||
-      statx(at.directory, at.name, AT_SYMLINK_NOFOLLOW, STATX_SIZE | STATX_CTIME | STATX_NLINK, &status) !=
-          0 ||
-      status.stx_nlink != 1)
+      statx(at.directory, at.name, AT_SYMLINK_NOFOLLOW, STATX_SIZE | STATX_CTIME, &status) != 0)
     return 0;
   return time_of(status.stx_ctime) < birth_of_mount(directory.descriptor()) ? status.stx_size : 0;
 }
