@@ -13,6 +13,9 @@ namespace {
 thread_local bool is_unblocked = false;
 thread_local uint32_t own_code_depth = 0;
 
+// The thread that loads the library gets its storage and its state for exceptions now, so that even its first call can fail.
+[[maybe_unused]] const volatile int readied_by_loading = (is_unblocked = false, std::uncaught_exceptions());
+
 }  // namespace
 
 // In a library that `dlopen` loaded, a thread's state for exceptions is allocated at its first use, and the C library ends
