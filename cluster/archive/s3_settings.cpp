@@ -23,6 +23,13 @@ bool is_made_of(const std::string& text, std::string_view signs) {
   return !text.empty() && std::ranges::all_of(text, is_allowed);
 }
 
+// A secret may have any letters, so only the id shows that the values were quoted or pasted badly.
+bool has_stray_letters(const std::string& key_id) {
+  return std::ranges::any_of(key_id, [](unsigned char letter) {
+    return letter <= ' ' || letter > '~' || letter == '"' || letter == '\'';
+  });
+}
+
 // As in https://s3.eu-west-1.example.com or s3.fr-par.example.com, but not s3.my-company.com. Servers that have no regions take the other.
 std::string region_in(const std::string& endpoint) {
   std::istringstream words(endpoint.substr(std::min(endpoint.find("://s3"), endpoint.size())));
@@ -105,6 +112,11 @@ Credentials S3Settings::renew_credentials() {
       if (key == "aws_access_key_id") found.key_id = value;
       if (key == "aws_secret_access_key") found.secret = value;
       if (key == "aws_session_token") found.session_token = value;
+    }
+    if (!found.key_id.empty() && last_.key_id.empty() && has_stray_letters(found.key_id)) {
+      fail(Errc::invalid_argument, credentials_file_, "the aws_access_key_id under [", profile_,
+           "] has a quote, a blank or a letter that is not ASCII; give each value bare, with no comment "
+           "after it");
     }
   }
   if (!found.key_id.empty() && !found.secret.empty()) last_ = found;

@@ -70,6 +70,11 @@ TEST_F(S3, ListsPageByPageAndSaysWhatASettingLacks) {
   expect_command(restoring("latest"), 5, "SignatureDoesNotMatch");
   unsetenv("AWS_ACCESS_KEY_ID");
   expect_command(restoring("latest"), 2, "needs credentials");
+  for (const char* id : {"\"reader\"", "reader  # checked", "\u00a0reader"}) {
+    std::ofstream(std::getenv("AWS_SHARED_CREDENTIALS_FILE"))
+        << "[default]\naws_access_key_id = " << id << "\naws_secret_access_key = open\n";
+    expect_command(restoring("latest"), 2, "give each value bare");
+  }
   std::ofstream(std::getenv("AWS_SHARED_CREDENTIALS_FILE"))
       << "[default]\naws_access_key_id = reader\naws_secret_access_key = open\n[other]\naws_access_key_id = "
          "x\n";
