@@ -1,6 +1,6 @@
 # A read of a cached row waits out a stalled disk
 
-**Still open.** Found by a tester, which is a model. On ext4 with a journal, a read took 2.7 s of a stall of 3 s, with a timeout of 1 s.
+**Gone** since [the shared memory is no file](../real-memory.md). On 0.9.2 its script saw no such wait in five stalls. Found by a tester, which is a model. On ext4 with a journal, a read took 2.7 s of a stall of 3 s, with a timeout of 1 s.
 
 **Causes.** The kernel updates a file's times in two places, and each waits for the journal's stalled write of the inode: at the snapshot's first store to `db-shm` after a write-back, and at a `pread`, for the access time.
 

@@ -22,5 +22,5 @@ Of 40 random runs of `del`, `drop` and killed compactions on files of 1 to 59 Mi
 **That drop** needed a new page, and so small a file has room only for the pages that it has. With the log in memory, a page of the same group may now come out of the reserve.
 The test is `SmallDisk.ThatIsFullLetsAFileOfLessThanOneGroupDropATableFromMemory`.
 
-**Still open** (`operator/small-pages-cannot-compact-on-a-full-disk`), found by a tester (a model). With pages of 512 bytes the piece that borrows room cannot find its runs either. The reserve is counted in images, which are then only 32 KiB,
+**Left at first, and fixed by 4b7283ce** (`operator/small-pages-cannot-compact-on-a-full-disk`), found by a tester (a model). With pages of 512 bytes the piece that borrows room cannot find its runs either. The reserve is counted in images, which are then only 32 KiB,
 and is probably too small. Larger pages did not fail in over 100 random databases. No fix was tried, for lack of time.

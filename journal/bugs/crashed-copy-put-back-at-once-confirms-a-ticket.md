@@ -17,4 +17,4 @@ To give `busy` would stop a job that never closes for good, since each of its ru
 
 **Tests.** `History.ACrashedCopyThatIsPutBackAtOnce*`, which both fail without the wait.
 
-**Still open** (`everyday/wait-for-the-clock-ignores-ctrl-c`), found by a tester (a model). `Outcomes::await_clock` never asks `Options::interrupted`. To end the wait early would give out the ticket that it guards, and it lasts under a second, so no fix was built.
+**Left at first, and gone with that wait** (`everyday/wait-for-the-clock-ignores-ctrl-c`), found by a tester (a model). `Outcomes::await_clock` never asks `Options::interrupted`. To end the wait early would give out the ticket that it guards, and it lasts under a second, so no fix was built.

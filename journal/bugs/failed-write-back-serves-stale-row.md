@@ -52,7 +52,7 @@ Once, the commit was gone after reopening. Twice, a copy that was put back in th
 The tester's fuzzer lost a confirmed commit in 7 of 1,057 tries before the second fix, and in none of 1,162 after it. In 3 of those the database was then refused as newer than its log, which was not traced: the copy had gone in while a checkpoint was at work.
 A deferred commit that begins a generation, and that a reader has seen but nobody has confirmed, is still noted only within two seconds.
 
-**Still open** (`admitted/shm-put-back-during-a-checkpoint-refuses-opens`): the refusal as newer than its log. The script repeats the race. No fix was tried, for lack of time.
+**Left at first, and gone with `-shm`** (`admitted/shm-put-back-during-a-checkpoint-refuses-opens`): the refusal as newer than its log. The script repeats the race. No fix was tried, for lack of time.
 
-**Still open** (`everyday/reads-on-an-overlay-wait-for-the-disk`), found by a tester (a model). On an overlay the check before each answer is an `msync`, which flushes the disk's cache. A snapshot with one get went from 5 to 340 µs,
+**Left at first, and gone with `-shm`** (`everyday/reads-on-an-overlay-wait-for-the-disk`), found by a tester (a model). On an overlay the check before each answer is an `msync`, which flushes the disk's cache. A snapshot with one get went from 5 to 340 µs,
 a scan of 20 MB from 0.16 to 1.66 s, and four writers that read a row and write it made 2.5 times fewer commits. The check stays, since without it a read can be stale.

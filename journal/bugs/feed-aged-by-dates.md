@@ -13,3 +13,6 @@ After a leap of a year had been undone, nothing expired by age for that year.
 **Cost.** Time with the host down no longer counts, until 16 later boots agree on the date. While the dates stand still, a commit writes one more page. The first checkpoint of a boot with no commit makes one.
 
 **Test.** `AgingFeed.*`, seen to fail without the fix.
+
+**Left.** The commits keep the leap's date (`archive/feed-keeps-the-date-of-an-undone-leap`). `include/wharf/feed.h` promises that a commit's time never falls, and a consumer may have seen the commit with the leap.
+To hold back the leap itself would need to tell it from a clock that is put right, which looks the same until it is undone.

@@ -20,4 +20,4 @@ That leaves the file marked as in use, with its log, so its header shows only th
 
 **Cost.** A restore over a restored file that needs its log, and whose header shows no commit, reads that log up to three times. With no log, it reads the whole file. Each increment gives the spare a new identity, so an archive that the spare began refuses it afterwards.
 
-**Still open.** That refusal has the script `archive/archive-of-a-spare-refuses-it-after-an-increment`. The spare's two identities share only their source. To admit by that would let any other restored copy into the archive, so it was not built.
+**Left at first, and no longer listed since 0.9.0.** That refusal had the script `archive/archive-of-a-spare-refuses-it-after-an-increment`. The spare's two identities share only their source. To admit by that would let any other restored copy into the archive, so it was not built.

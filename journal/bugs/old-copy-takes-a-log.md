@@ -32,7 +32,7 @@ The rule at first stopped honest crashes, as a tester (a model) showed: `rootles
 could name the owner: on a file system without lists, to a log of root's or of the main file's group, or if the owner is not mapped, here or where the log was made. A log says the last by the attribute `user.wharf.owner-unmapped`. There only the tag is asked, as before.
 An earlier release sets no such attribute, so its container's log is refused outside until a `chown`, and its session is not joined (`older-rootless-container-shuts-out-root`, still open: by its rights that log is just a private one). Tests: `Planted.ALogFromANamespace...`, `Planted.WithNoAccessLists...`, `Planted.TheOwnerRecoversFromALog...`.
 
-**Still open** (`owners-own-copy-takes-the-log`). If the owner left a more open copy in a shared folder, another user can rename it beside her log. By their rights the two are just what a crashed
+**Left at first, and fixed once a log named its main file** (`owners-own-copy-takes-the-log`). If the owner left a more open copy in a shared folder, another user can rename it beside her log. By their rights the two are just what a crashed
 database is after a `chmod`. Telling them apart needs a note on the log of which file it serves, which was not built.
 
 **Tests.** `Planted.ALogThatTheMainFilesOwnerCannotRead...`, `Planted.NorIsItsSessionJoined`, `PlantedOldCopy.AReaderDoesNotServeTheLog`, `Upgrade.GivesNobodyTheRows...`.

@@ -32,6 +32,21 @@ That would move every lock of `attach/`, the door and the log. It was not built.
 It was weighed again for 0.9.0, whose files older programs do refuse. The hole would remain whenever the lock file is missing, which is so for every closed database that is one file, and that is the script's case.
 To create the lock file instead would bring back the second session beside a renamed or linked main file.
 
+One design has no lock file: openers could exclude each other by a word in a writable mapping of the main file, which no reader can touch and which belongs to the inode.
+But only the kernel's locks end with their holder in every case. A robust futex misses a power cut, and its word would be copied by `cp`. It would also not exclude a running 0.9.1. It was not built.
+
+## A teammate forges a mark of 0.8
+
+`rights/teammate-forges-a-mark-of-0.8`. Release 0.8 gave a mark the main file's mode, so a true one may be the owner's, and writable by a group that cannot enter the folder.
+The script makes a file with the same owner, group, mode and length. With the database gone, nothing else is left to compare it with.
+
+| sign | why not |
+|---|---|
+| a second link | The forger can remove the first, and `cp -al` would void a true mark |
+| a write long after the file's birth | The script's file is milliseconds old, and `touch` would void a true mark |
+
+To pass over a true mark lets a quorum's host confirm commits alone, so the refusal stays. A relay of 0.9 closes its marks to other writers, so the guard can go once no host has 0.8.
+
 ## A descriptor outlives a `chmod`
 
 `rights/open-descriptor-outlives-a-chmod`. Linux cannot take a descriptor back. A new log would not help, since the same reader can keep the main file open, and every row reaches that. Likewise a writer that has been shut out

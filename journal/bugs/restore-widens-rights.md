@@ -33,7 +33,7 @@ Also `restore-gives-rows-to-a-stranger`, `restore-from-a-stream-is-world-readabl
 
 - **Cost:** about twelve calls for each backup. In a shared directory, another user's database cannot be restored over from a stream. The attribute guards against a mistake only: the reader can remove it,
   just as the reader can forge rows, and a stream has none.
-- **Still open** (`restore-keeps-a-moved-copys-rights`): an old copy of a rightful reader's that someone else has renamed to the target. It is just what a database is whose backups are more private than itself,
+- **Left at first, and refused since without `--keep-rights`** (`restore-keeps-a-moved-copys-rights`): an old copy of a rightful reader's that someone else has renamed to the target. It is just what a database is whose backups are more private than itself,
   so refusing it would refuse every team whose backups are taken under umask 077.
 - **Built and taken out:** in a shared directory, any other file kept its rights only if it had no more readers than the backups. That stopped a renamed file of root's. But a database with a damaged header is such a file too,
   and its service or team was shut out in silence (`restore-takes-a-services-database-from-it` and `restore-of-a-damaged-database-takes-the-teams-write`, from a tester).

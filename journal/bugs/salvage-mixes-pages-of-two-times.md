@@ -84,5 +84,5 @@ A fourth find, `salvage-gives-up-on-an-unreadable-header`, was an unguarded read
 
 With neither a header nor any root, nothing tells whose the log is. It is used, and every table is listed.
 
-**Still open** (`operator/salvage-calls-a-sound-header-damaged`), found by a tester (a model), and caused by these fixes. Salvage doubts a log whose end neither the note nor `-shm` confirms, and a sound log may have no note yet.
+**Left at first, and fixed by 5513f120** (`operator/salvage-calls-a-sound-header-damaged`), found by a tester (a model), and caused by these fixes. Salvage doubts a log whose end neither the note nor `-shm` confirms, and a sound log may have no note yet.
 The rows are right, but every table is listed. The doubt stays, since the silent loss was worse.

@@ -1,5 +1,6 @@
 // Whose marks say that a name belongs to a cluster, and what such a name refuses.
 #include <grp.h>
+#include <sys/mount.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -209,6 +210,27 @@ TEST_F(UsersMarks, AStrangerWhoTakesAMarksNamesBlocksNothing) {
     remove_quorum_file(main_file());
     EXPECT_NO_THROW(open());
   });
+}
+
+// Another name would never be found there.
+TEST_F(UsersMarks, AStrangersFileIsNamedIfItLeavesNoPlaceForAMark) {
+  if (!may_mount()) GTEST_SKIP() << "mounts are not permitted here";
+  if (path_.starts_with("/var/tmp/")) GTEST_SKIP() << "the mount would hide the database";
+  EXPECT_TRUE(Child([&] {
+                enter_private_mounts();
+                ASSERT_EQ(mount("none", "/var/tmp", "tmpfs", 0, "mode=1733"), 0);
+                if (fs::exists("/var/lib/wharf")) {
+                  ASSERT_EQ(mount("none", "/var/lib/wharf", "tmpfs", 0, "mode=755"), 0);
+                }
+                plant(shared_mark(), "", eve, eve, 0644);
+                as(alice, [&] {
+                  EXPECT_FALSE(write_outer_marks(main_file(), id_, true));
+                  EXPECT_EQ(find_name_taken_from_marks(main_file(), true).value_or("").text(), shared_mark());
+                });
+                fs::remove(shared_mark());
+                mark_as(alice);
+                as(alice, [&] { EXPECT_EQ(find_name_taken_from_marks(main_file(), true), std::nullopt); });
+              }).succeeds());
 }
 
 TEST_F(UsersMarks, AStrangerWhoGivesAMarksNameUpHidesNothing) {
