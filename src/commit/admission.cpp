@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/hooks.h"
+#include "log/traffic.h"
 #include "shared/unflushed.h"
 
 namespace wharf {
@@ -13,8 +14,15 @@ using platform::Nanos;
 constexpr Nanos pause_min = 2 * platform::millisecond;
 // Stints of slow commits are cut short, so that all who wait are served in about this time.
 constexpr Nanos round_time = 500 * platform::millisecond;
-// More would all be woken at once, and take the cores from their next flusher. So many still make large flushes on a slow disk.
-constexpr uint64_t unflushed_per_core = 128;
+constexpr Nanos commit_cost = 100 * platform::microsecond;  // of a core's time, in a crowd
+
+// A slow disk must get all that the cores can commit while it syncs, or each sync would serve only those few. One flush is
+// under way while the next gathers.
+uint64_t unflushed_max(const Region& region) {
+  const Nanos flush = Traffic(region->flush.traffic).typical_flush();
+  return std::max<uint64_t>(Admission::unflushed_per_core, 2 * flush / commit_cost) *
+         platform::usable_cores();
+}
 
 }  // namespace
 
@@ -51,9 +59,7 @@ void Admission::leave() noexcept {
 
 void Admission::note_ordered() noexcept {
   if (!single_.has_entered() && !for_stints_.has_entered()) return;
-  if (unflushed_commits(region_) < unflushed_per_core * platform::usable_cores() &&
-      !sometimes("commit.flush_lags"))
-    return leave();
+  if (unflushed_commits(region_) < unflushed_max(region_) && !sometimes("commit.flush_lags")) return leave();
   reached("commit.keeps_ticket");
 }
 

@@ -17,6 +17,8 @@ class Admission {
   static constexpr uint32_t crowd_slots_min = 128;
   static constexpr uint64_t waiters_per_commit = 128;  // of a stint
   static constexpr uint64_t stint_commits_max = 16;
+  // On a quick disk. More would all be woken at once, and take the cores from their next flusher.
+  static constexpr uint64_t unflushed_per_core = 128;
 
   explicit Admission(const Region& region)
       : region_(region),

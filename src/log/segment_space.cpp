@@ -2,6 +2,7 @@
 
 #include "base/hooks.h"
 #include "log/second_copy.h"
+#include "log/traffic.h"
 #include "shared/period.h"
 #include "shared/sighting.h"
 #include "shared/waiter.h"
@@ -10,7 +11,8 @@ namespace wharf {
 namespace {
 
 constexpr uint32_t zero_step_bytes = 256 << 10;
-constexpr uint32_t zero_steps_min = 4;  // in a small segment
+constexpr uint32_t zero_steps_min = 4;         // in a small segment
+constexpr platform::Nanos time_per_zero = 16;  // in both copies, on a modest disk
 constexpr platform::Nanos keeper_patience = 8 * platform::millisecond;
 constexpr platform::Nanos keeper_patience_per_slot = 100 * platform::microsecond;  // of a large crowd
 constexpr platform::Nanos keeper_nap = 100 * platform::microsecond;
@@ -52,6 +54,19 @@ SegmentSpace::SegmentSpace(const Region& region, const platform::File& file, con
 
 uint32_t SegmentSpace::step_bytes() const {
   return std::clamp(segment_bytes_ / zero_steps_min, cache_page_bytes, zero_step_bytes);
+}
+
+// Each step takes a sync, so on a disk whose syncs are slow the usual step would bound the rate of commits. A longer one there takes
+// no longer to write than to sync, and is in proportion to what the flushes themselves write.
+uint32_t SegmentSpace::step_for_traffic() const {
+  const LogPosition durable = region_->flush.durable.load(), head = region_->log.head.key();
+  const uint64_t unflushed =
+      (generation_of(head) - generation_of(durable)) * segment_bytes_ + offset_of(head) - offset_of(durable);
+  const uint64_t in_a_sync = Traffic(region_->flush.traffic).typical_flush() / time_per_zero;
+  const uint32_t step = step_bytes();
+  return std::max<uint64_t>(
+             std::min({2 * unflushed, in_a_sync, uint64_t{region_.header().usable_bytes}}) / step, 1) *
+         step;
 }
 
 // A trim changes the word and then punches, all under its announcement. So one that changed the word before we read it is
@@ -110,7 +125,9 @@ bool SegmentSpace::try_zero(uint32_t segment, uint32_t bytes, std::optional<Dire
   if (begin >= bytes) return true;
   const bool starts_small = segment == 0 && begin == 0 && !region_.is_crowded();
   const uint32_t step = starts_small ? std::min(first_step_bytes, step_bytes()) : step_bytes();
-  const uint32_t needed = round_up(bytes, cache_page_bytes), step_end = round_up(bytes, step);
+  const uint32_t needed = round_up(bytes, cache_page_bytes);
+  const uint32_t step_end =
+      std::min<uint64_t>(round_up(bytes, step) + (step_for_traffic() - step_bytes()), segment_bytes_);
   if (!allocate(segment, needed)) return false;
   // A log that has outgrown a first step will probably fill the segment, which one call gives fewer extents.
   if (!is_disk_tight(region_))
@@ -122,7 +139,8 @@ bool SegmentSpace::try_zero(uint32_t segment, uint32_t bytes, std::optional<Dire
     SectorSums(region_, segment).clear();
     pool_[segment].damage_before_zeros.store(region_->reset.damaged.load());
   }
-  if (!directly || !write_zeros_directly(segment, begin, end, *directly))
+  if (!directly || end - begin > platform::File::direct_zeros_max ||
+      !write_zeros_directly(segment, begin, end, *directly))
     write_zeros(keeper, segment, begin, end);
   reached("segments.filled");
   pool_[segment].zeroed.store(end);

@@ -40,7 +40,7 @@ class SegmentSpace {
 
   uint32_t allocated(uint32_t segment) const { return pool_[segment].allocated.load() & UINT32_MAX; }
   uint32_t zeroed(uint32_t segment) const { return pool_[segment].zeroed.load(); }
-  uint32_t step_bytes() const;  // how many are zeroed at a time, unless a record needs more
+  uint32_t step_bytes() const;  // how many are zeroed at a time, unless a record or a slow disk needs more
 
   // False if the segment is being trimmed. Throws Errc::no_space.
   bool allocate(uint32_t segment, uint32_t bytes) const;
@@ -66,6 +66,7 @@ class SegmentSpace {
 
  private:
   class Keeper;
+  uint32_t step_for_traffic() const;
   bool await_keeper(uint32_t segment, const std::function<bool()>& attempt, const Deadline& deadline,
                     const WhileWaiting& while_waiting) const;
   bool is_kept(uint32_t segment, Incarnation keeper) const;

@@ -9,6 +9,7 @@
 #include "handle/handle.h"
 #include "platform/instrumented/hooks.h"
 #include "shared/bell.h"
+#include "shared/unflushed.h"
 #include "support/child.h"
 #include "support/temp_dir.h"
 
@@ -224,6 +225,29 @@ TEST_F(Crowd, WhileTheFlushLagsACommitKeepsItsPlaceUntilItIsDurable) {
   EXPECT_EQ(queue.length(), TicketQueue::admitted_max);
   lanes_.front()->committer().await_durable(lanes_.front()->committer().position(), handle_.deadline());
   EXPECT_EQ(queue.length(), TicketQueue::admitted_max - 1);
+}
+
+// Or each of its syncs would serve only a few hundred of a crowd.
+TEST_F(Crowd, ASlowDiskTakesMoreUnflushedCommitsBeforeAnyKeepsItsPlace) {
+  const auto commit_until_one_keeps_its_place = [&](platform::Nanos flush, uint64_t most) {
+    region_->flush.traffic.typical_ns.set(flush);
+    for (auto lane = lanes_.begin(); steps_ == 0 && unflushed_commits(region_) < most;) {
+      Committer& committer = (*lane)->committer();
+      const auto edit = [&](PageEditor& editor) {
+        ++*editor.edit(first_user_page);
+        return committer.draft().add_commit(), true;
+      };
+      ASSERT_TRUE(order_edits(committer, edit, Deadline(Deadline::forever), {}, UINT64_MAX));
+      if (++lane == lanes_.end()) lane = lanes_.begin();
+    }
+  };
+  commit(*lanes_.front(), handle_.deadline());
+  count("commit.keeps_ticket", steps_);
+  const uint64_t on_a_quick_disk = Admission::unflushed_per_core * platform::usable_cores();
+  commit_until_one_keeps_its_place(50 * platform::millisecond, on_a_quick_disk + 1);
+  EXPECT_EQ(steps_, 0);
+  commit_until_one_keeps_its_place(platform::millisecond, on_a_quick_disk + 2);
+  EXPECT_EQ(steps_, 1);
 }
 
 TEST_F(Crowd, NeitherAnExclusiveTransactionNorACommitWithNoTimeQueues) {

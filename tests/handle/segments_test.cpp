@@ -50,6 +50,26 @@ TEST_F(SegmentsTest, ACrowdsFirstGenerationHasAWholeStepAndItsReserve) {
   EXPECT_GT(space_.allocated(reserve_segments_min), 0);
 }
 
+// Or the log would grow by only one step in each sync, however many were committing.
+TEST_F(SegmentsTest, AStepOfZerosIsLongerOnlyIfSyncsAreSlowAndMuchIsUnflushed) {
+  open_generation();
+  const auto next_step = [&](platform::Nanos flush) {
+    region_->flush.traffic.typical_ns.set(flush);
+    const uint32_t before = space_.zeroed(1);
+    EXPECT_TRUE(space_.try_zero(1, before + 1, SegmentSpace::Directly{}));
+    return space_.zeroed(1) - before;
+  };
+  Appender(handle_.log(), slot_).await_durable(handle_.ordered(), handle_.deadline());
+  EXPECT_EQ(next_step(50 * platform::millisecond), space_.step_bytes());
+
+  const Pair head = region_->log.head.load();
+  const Pair far_ahead{head.key + 3 * space_.step_bytes(), head.value};
+  ASSERT_TRUE(region_->log.head.compare_exchange(head, far_ahead));
+  EXPECT_EQ(next_step(platform::millisecond), space_.step_bytes());
+  EXPECT_EQ(next_step(50 * platform::millisecond), 6 * space_.step_bytes());
+  ASSERT_TRUE(region_->log.head.compare_exchange(far_ahead, head));
+}
+
 // Otherwise a checkpoint would count on it on a full disk.
 TEST_F(SegmentsTest, AnAllocationThatATrimOvertakesNeverCounts) {
   constexpr uint32_t bytes = 1 << 20;
