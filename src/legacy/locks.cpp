@@ -3,6 +3,7 @@
 #include "base/hooks.h"
 #include "files/file_header.h"
 #include "legacy/log.h"
+#include "shared/backoff.h"
 
 namespace wharf::legacy {
 namespace {
@@ -67,6 +68,7 @@ bool show_at_work(const File& main) {
 
 // It delegates so that the destructor runs if it throws.
 OldFileLock::OldFileLock(const File& main, Purpose purpose, const Deadline& deadline) : OldFileLock(main) {
+  const platform::Nanos began = platform::now();
   for (int sightings = 0; !try_take(purpose);) {
     release();
     // Another program's lock on the whole file may hide an older handle's, and is no sign of one.
@@ -82,7 +84,7 @@ OldFileLock::OldFileLock(const File& main, Purpose purpose, const Deadline& dead
     }
     deadline.check(main.path(), "another process, which is using it or upgrading it from an older format");
     reached("upgrade.waits");
-    platform::sleep_for(deadline.nap(nap));
+    Backoff::sleep_after(by_older_release ? 0 : platform::now() - began, deadline.nap(nap), deadline);
   }
   is_held_ = is_old_and_named(main);
   if (is_held_) refuse_if_seen_across_an_overlay(main);

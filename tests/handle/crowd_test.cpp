@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "attach/turnstile.h"
+#include "platform/instrumented/hooks.h"
 #include "shared/waiter.h"
 #include "support/child.h"
 #include "support/temp_dir.h"
@@ -79,6 +80,18 @@ TEST_F(Turnstiles, WakeASleeperWhenASeatIsLeft) {
 TEST_F(Turnstiles, LetAnOpenerThatMayNotWaitGoOnWithoutASeat) {
   for (int opener = 0; opener < 150; ++opener) pass(Deadline(0));
   EXPECT_NO_THROW(Database::open(dir_.file(), {.timeout = std::chrono::seconds(0)}));
+}
+
+// The turnstile does not thin those who wait for such a lock. A look every 5 ms would make 400.
+TEST_F(Turnstiles, AnOpenerBehindAnotherProgramsLockLooksEverMoreSeldom) {
+  const platform::File stranger = platform::File::open(dir_.file(), platform::Access::write).value();
+  ASSERT_TRUE(stranger.try_lock(0, INT64_MAX, platform::LockKind::exclusive));
+  int looks = 0;
+  instrumented::on_step([&](std::string_view step) { looks += step == "open.waits" ? 1 : 0; });
+  EXPECT_TRUE(caught([&] { Database::open(dir_.file(), {.timeout = std::chrono::seconds(2)}); }, Errc::busy));
+  instrumented::on_step(nullptr);
+  EXPECT_GT(looks, 0);
+  EXPECT_LT(looks, 80);
 }
 
 }  // namespace
