@@ -63,7 +63,8 @@ TEST_F(SegmentsTest, AStepOfZerosIsLongerOnlyIfSyncsAreSlowAndMuchIsUnflushed) {
   EXPECT_EQ(next_step(50 * platform::millisecond), space_.step_bytes());
 
   const Pair head = region_->log.head.load();
-  const Pair far_ahead{head.key + 3 * space_.step_bytes(), head.value};
+  auto far_ahead = head;
+  far_ahead.key = head.key + uint64_t{3} * space_.step_bytes();
   ASSERT_TRUE(region_->log.head.compare_exchange(head, far_ahead));
   EXPECT_EQ(next_step(platform::millisecond), space_.step_bytes());
   EXPECT_EQ(next_step(50 * platform::millisecond), 6 * space_.step_bytes());
