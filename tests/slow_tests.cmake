@@ -13,6 +13,8 @@ set_tests_properties(
   operations.Mixtures.SalvageUnderAClosedMarkFromAnotherMomentGivesACommittedStateOrSaysSo
   operations.NoRoom.AFileSizeLimitIsAnErrorAndNoSignal
   operations.NoRoom.AFullDiskIsAnErrorReadsGoOnAndWritesResume
+  store.Mixtures.OfTwoClosedFilesDoSoWithTheNewerInFront
   store.Mixtures.OfTwoClosedFilesGiveACommittedStateOrAnError
+  store.Mixtures.OfTwoLiveFilesDoSoWithTheNewerInFront
   store.Mixtures.OfTwoLiveFilesGiveACommittedStateOrAnError
   PROPERTIES COST 90)

@@ -8,6 +8,7 @@
 #include "api/state.h"
 #include "archive/archiver.h"
 #include "archive/goal.h"
+#include "archive/restore.h"
 #include "archive/upkeep.h"
 #include "base/scope_exit.h"
 #include "fixture.h"
@@ -296,6 +297,49 @@ TEST_F(SetClock, ThatLeapsAheadPrunesNothingOfThePeriod) {
   pass(2 * day);
   prune(*store_, 7 * 24h, false);
   EXPECT_FALSE(has(wanted));
+}
+
+// The stray part shows when a whole pruning has been made.
+TEST_F(SetClock, ThatLeapsAheadLetsAnArchiverPruneNothingOfThePeriod) {
+  const std::string wanted = commit();
+  commit();
+  take_own_base();
+  put_object(*store_, spelled(PartName{7, 0}), {});
+  set_error(30 * day);
+  std::atomic<bool> has_pruned = false;
+  const platform::Nanos end = platform::now() + 60 * platform::second;
+  ArchiverOptions options{.database = path_, .store = {place_}, .keep = 7 * 24h};
+  options.store.interrupted = [&] { return has_pruned || platform::now() > end; };
+  options.log = [&](const std::string& line) { has_pruned = has_pruned || line.starts_with("pruned"); };
+  Archiver(options).run();
+  EXPECT_TRUE(has_pruned);
+  EXPECT_TRUE(has(wanted));
+}
+
+TEST_F(SetClock, ThatWasAheadBeforeARestoreOverTheDatabaseGivesNoPointOfTheUndoneCommits) {
+  const std::string good = commit();
+  commit();
+  archive();
+  set_error(hour);
+  archive();
+  set_error(0);
+  stop_archiver();
+  database_.reset();
+  restore(*store_, {.target = path_, .goal = parse_goal(good), .options = {.replace = true}});
+  take_own_base();
+  commit();
+  std::string wanted = commit();
+  RecordTime time = true_time();
+  commit();
+  archive();
+  EXPECT_THAT(at(time), is_refused_with(wanted));
+
+  restart(2 * hour, 0);
+  wanted = commit();
+  time = true_time();
+  commit();
+  archive();
+  EXPECT_EQ(at(time), wanted);
 }
 
 TEST_F(SetClock, ThatStepsFarBackKeepsNoErasedRow) {

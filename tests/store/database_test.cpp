@@ -414,16 +414,22 @@ class Mixtures : public testing::Test {
 
 TEST_F(Mixtures, OfTwoClosedFilesGiveACommittedStateOrAnError) {
   const Copy older = go_on(5, true);
-  const Copy newer = go_on(9, true);
-  mix(older, newer);
-  mix(newer, older);
+  mix(older, go_on(9, true));
+}
+
+TEST_F(Mixtures, OfTwoClosedFilesDoSoWithTheNewerInFront) {
+  const Copy older = go_on(5, true);
+  mix(go_on(9, true), older);
 }
 
 TEST_F(Mixtures, OfTwoLiveFilesGiveACommittedStateOrAnError) {
   const Copy older = go_on(5, false);
-  const Copy newer = go_on(9, false);
-  mix(older, newer);
-  mix(newer, older);
+  mix(older, go_on(9, false));
+}
+
+TEST_F(Mixtures, OfTwoLiveFilesDoSoWithTheNewerInFront) {
+  const Copy older = go_on(5, false);
+  mix(go_on(9, false), older);
 }
 
 }  // namespace
