@@ -130,6 +130,7 @@ class ClusterDirector {
     world_.scheduler.sleep(static_cast<Nanos>(world_.random.scaled(10 * microsecond, 2 * millisecond)));
     if (cluster_.is_ending) return;
     for (Host& host : cluster_.hosts) {
+      if (needs_empty_folder(host)) give_empty_folder(host);
       if (!is_up(host.relay)) {
         host.listens = false;
         host.status = {};
@@ -152,6 +153,23 @@ class ClusterDirector {
         if (!is_up(worker)) worker = &start([this, &host] { serve_as_worker(cluster_, host); });
       }
     }
+  }
+
+  // The refusal tells the operator to do that. It is right only once a disk has made the primary forget an epoch.
+  bool needs_empty_folder(const Host& host) const {
+    return !cluster_.by_quorum && !world_.injector.is_enabled() && host.index != cluster_.primary &&
+           host.status.trouble.find("no longer knows whether it has") != std::string::npos &&
+           has_forgotten_epochs(world_);
+  }
+
+  void give_empty_folder(Host& host) {
+    world_.trace(host_names[host.index], " gets an empty folder");
+    world_.count("cluster.", "emptied_by_operator");
+    if (is_up(host.relay)) world_.injector.kill(*host.relay);
+    for (Process* worker : host.workers) {
+      if (is_up(worker)) world_.injector.kill(*worker);
+    }
+    replace_files(world_, host.folder, {});
   }
 
   void close_sockets(size_t port, HostLinks& links) {
