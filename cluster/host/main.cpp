@@ -124,12 +124,17 @@ void archive_patiently(const archive::ArchiverOptions& options) {
 }
 
 // A cluster must not lose a host for its archive's sake. So only malformed settings are refused, and before it serves.
+// It also serves for as long as the archiver takes to stop, since no other relay can start meanwhile.
 void run_both(ServiceOptions options, archive::ArchiverOptions archiving) {
   archive::check_settings(archiving.store);
+  std::atomic<bool> archives = false;
+  options.engine.handle.interrupted = [&] { return cli::stop_requested() && !archives; };
   Service service(std::move(options));
+  archives = true;
   const std::jthread archiver([&](const std::stop_token& stop) {
     archiving.store.interrupted = [stop] { return stop.stop_requested() || cli::stop_requested(); };
     archive_patiently(archiving);
+    archives = false;
   });
   unrecorded(
       "it was asked to stop", [&] { service.run(); }, Errc::interrupted);

@@ -371,6 +371,22 @@ TEST_F(Promotion, APrimaryWhoseRelayRunsOutlastsItsLeaseWithNoStandby) {
   EXPECT_EQ(error_of([&] { program_.table("later"); }), std::nullopt);
 }
 
+TEST_F(Promotion, IsRefusedByARelayThatWaitsForASilentBucketBeforeItStops) {
+  const Port bucket;
+  const Descriptor listener = listen_on(bucket.address());
+  for (const char* name : {"AWS_ENDPOINT_URL_S3", "AWS_MAX_ATTEMPTS", "AWS_PROFILE"}) unsetenv(name);
+  setenv("AWS_ENDPOINT_URL", ("http://" + bucket.address()).c_str(), 1);
+  for (const char* name : {"AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"}) setenv(name, "tester", 1);
+  setenv("no_proxy", "*", 1);
+  for (Site* host : {&a_, &b_, &c_}) host->kill();
+  a_.relay_options.insert(a_.relay_options.end(), {"--archive", "s3://port"});
+  a_.start();
+  std::optional<Descriptor> call;
+  await("a call to the bucket", [&] { return (call = accept_from(listener)).has_value(); });
+  a_.signal_relay(SIGTERM);
+  b_.expect_command({"promote", "--accept-loss"}, 2, "run `wharf cluster demote` on");
+}
+
 TEST_F(Promotion, APlannedOneNeedsEveryHostsAnswer) {
   await("a demotion", [&] { return a_.command({"demote", "--to", "b"}).status == 0; });
   for (Site* host : {&a_, &b_}) host->kill();
