@@ -154,12 +154,20 @@ Likewise, a lagging host whose whole machine is put back to before its promotion
 
 ### One of three voters is restored with its memory, while a link lives
 
-`b` is imaged, acknowledges `a`'s commit, and is restored. `a` dies. If `c` sent `b` nothing meanwhile, then `b` and `c` are byte for byte as in a run in which the commit never reached `b`, and there they must elect.
-To outvote a host that forgets in silence, the quorums of commits and of elections must share two hosts. Of three hosts, one of those quorums must then be all, so one dead host would stop the cluster, which is what three hosts are for.
-If etcd dropped the dead host to let commits go on, the two that are left would have the same choice once one of them died: to believe the other, or to stop though a majority is up.
-The same count holds for any odd number of voters that is to outlast the death of a minority. It does not hold for four voters, or six.
+Take any protocol for three voters `a`, `b` and `c`, with any witnesses besides, such as etcd. Suppose that it does both of these:
 
-Wharf notices a restore once any link has carried a message or timed out. With the default settings that takes 1 s for a peer, and 2 s for a slow link or for etcd.
+1. `a` and `b` confirm a commit within a time *d*, though no message passes between those two and the others meanwhile.
+2. If `a` dies, and `b`'s machine stands still for a time *s* from that moment, then `b`, `c` and the witnesses go on to confirm commits without `a`.
+
+Then a restore that is not announced, and takes *s* - *d*, loses a confirmed commit.
+
+In one run `b` is imaged at time 0, and a commit is submitted to `a`. It is confirmed by time *d*, while the others hear nothing. `a` dies, and what it and `b` had sent them is lost. The image runs again at time *s*, and only then do the others' messages reach it.
+In the other run `a` dies at time 0, and `b` stands still until *s*. From then on `b`, `c` and the witnesses have the same state and the same inputs in both, and `b`'s random numbers are no more likely in one. In the second they must go on, without the commit. So they do in the first.
+
+So to be safe against every restore, a protocol needs *d* ≥ *s*: when the third voter and etcd fall silent, commits must wait for as long as a survivor may be paused at a failover. Wharf has a *d* of about a millisecond, and an *s* of 1 s, or 2 s on a slow link or by etcd's clock.
+**This does not prove that a sound majority must stop for good.** A protocol that makes commits wait so [has been tried, and loses nothing](restored-voter.md#a-second-attempt). That is why the README keeps this among the known issues.
+
+The same holds for any odd number of voters that is to outlast the death of a minority. It does not hold for four voters, or six, whose quorums of commits and of elections share two hosts.
 
 ## The attempt to refute these proofs
 

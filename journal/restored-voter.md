@@ -33,3 +33,53 @@ The loss needs a hypervisor that images, runs and restores a machine within a se
 | Compare the peers' clocks, to see that time went missing | A hypervisor may advance the guest's clock, and a restore then looks like a pause |
 
 **Four hosts have no such hole,** since their elections share two hosts with each commit, and they now [keep that while one is dead](uncounted-voters.md).
+
+## A second attempt
+
+The first trial stops a sound majority for good. This attempt asked whether every cure must. **It need not.** But [every cure makes commits wait](limits.md#one-of-three-voters-is-restored-with-its-memory-while-a-link-lives) for hosts that are silent, unless the restore is announced.
+
+### What the hypervisor announces
+
+This part is [built](bugs/announced-restore-went-unheard.md).
+
+| sign | verdict |
+|---|---|
+| The processor's random numbers | They differ after a restore, but only the dead primary saw the first ones |
+| The driver's device event | Linux 6.8 sent it, and 6.9 took it back |
+| Any reseed of the kernel's random numbers | One comes every minute, so about one failover in 60 would meet one while the dead primary's link was still open, and then wait for an operator |
+| `/dev/vmclock0` | It was absent here, so it could not be tried |
+| **A reseed that comes too soon** | Chosen. Here the kernel's own came 61.4 s apart. It needs Linux 6.11 |
+
+The first version ended the run at each sign. But root can force a reseed, as some daemons for entropy do, and each would then have cost an election. So the node first asks every voter for an echo, and a false sign costs one round trip.
+
+The sign comes too late or not at all in these cases: in a boot's first three minutes or a relay's first minute, in the last 3 s before the kernel's own reseed, and in the moment that the driver takes to hear of the restore.
+A restored primary also passes the check if only its fallback sender had confirmed the commit, and its relay's own links had carried nothing.
+
+### What is not announced
+
+[A second trial](trials/witnessed-commits.patch) has two cures, on the real protocol in the cluster's simulator.
+
+- **Every link.** A node counts its sync of a commit only once every link that could prove its run, including that to etcd, has carried an echo since the commit came, or has timed out. No image from before the commit then has a live link.
+- **A mark in etcd.** The primary confirms a commit once a third voter has received it. If that takes 2 ms, it stores the commit's number in etcd instead, and nobody is elected with less.
+
+These are simulated times in ms. Each message and each sync takes up to 0.5 ms, and each message of etcd up to 1 ms.
+
+| | today | every link | a mark in etcd |
+|---|--:|--:|--:|
+| a commit, on average | 0.96 | 1.72 | 1.02 |
+| the same, once a standby has died and been dropped | 1.14 | 1.55 | 1.85 |
+| the next commit, if a standby is paused for 50 ms | 1 | 51 | 7 |
+| if it is paused for 3 s, or dies | 1 | 1,001 | 7 |
+| if etcd falls silent | 1 | 1,801 | 1 |
+| if both happen | 1 | 1,801 | **never** |
+| if the primary dies | 521 | 1,022 | 523 |
+| if the primary of two voters dies, and the third host is back | 501 | 1,002 | 501 |
+| a standby of three voters, or of two, is restored and the primary dies | **a commit is lost** | nothing is lost | nothing is lost |
+| the same while etcd is silent | **a commit is lost** | nothing is lost | nothing is confirmed |
+| the primary is restored, and the standby that helped it dies | **a commit is lost** | nothing is lost | **a commit is lost** |
+| of 300 ordinary seeds, those that fail | 0 | 0 | 0 |
+
+The mark's loss is the trial's own fault, since its mark has no digest, and the restored primary takes it for its new commit's. But it also writes to etcd for each batch while a standby is away, which fills an etcd that nobody compacts.
+
+**Every link is a whole cure, and nothing stops for good.** It is not merged, for three reasons. Each batch of commits costs every voter a request to etcd. A pause of any voter's relay, or of etcd, becomes a pause of the cluster of up to 1 or 2 s, where the guide promises none.
+And it has no model, no fallback sender, and no run on real processes yet. The two together should wait only when a standby and etcd are silent at once, which is the least that the proof allows. That was not built.

@@ -17,6 +17,7 @@ A restored snapshot goes on in the session's epoch, and gives the undone commits
 
 Linux shows no process the generation. Its driver reseeds the kernel's random numbers, and since 6.11 the vDSO's `getrandom` copies the count of reseeds into the caller's state, with no system call.
 That state's layout is not promised, so one of another size is left alone, and a test checks that 200 states agree. The count of device events is a file, which is read after a reseed and at most ten times a second otherwise.
+That the driver sends an event was a wrong guess, since only Linux 6.8 and some vendors' kernels do. So [a reseed that comes too soon](bugs/announced-restore-went-unheard.md) is a sign too.
 A kernel that is not told of the restore repeats its random numbers, so the date is mixed into the tag.
 
 No real machine was restored. The trial used the kernel's own reseeds, and a file mounted over the count of events, with 100 commits a second for 130 s.

@@ -5,6 +5,7 @@
 #include "host/copy_server.h"
 #include "host/installation.h"
 #include "host/real_forwarding.h"
+#include "platform/reseed_watch.h"
 #include "replica/copy_receiver.h"
 #include "wharf/wharf.h"
 
@@ -103,6 +104,7 @@ class RealEngine final : public Engine {
   bool allows_writes() const override { return is_draining_ || (replica_ && replica_->confirms_alone()); }
   void hold_writes() override { replica_.value().hold_writes(); }
   void note_lost_link() override;
+  uint64_t signs_of_restore() override { return reseeds_.count_signs(); }
   bool takes_writes() const override { return replica_ && replica_->takes_writes(); }
   bool may_be_replaced() const override;
   bool keeps_links(uint64_t term) const override;
@@ -153,6 +155,7 @@ class RealEngine final : public Engine {
   uint64_t known_term_ = 0;
   bool has_lost_link_ = false;  // as a primary, since it last began a term for that
   platform::Nanos next_renewal_ = INT64_MIN;
+  platform::ReseedWatch reseeds_;
   std::function<void()> end_fallback_ = [] {};
   std::function<replica::GiveRights()> rights_to_give_ = [] { return replica::GiveRights(); };
   std::function<void()> ring_;

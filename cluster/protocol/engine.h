@@ -53,6 +53,8 @@ class Engine {
   virtual void hold_writes() {}
   // A machine that is rolled back with its memory loses its links, so later commits should not pass for earlier ones.
   virtual void note_lost_link() {}
+  // It rises when the machine seems to have been restored with its memory. Not every restore shows, and a sign may be false.
+  virtual uint64_t signs_of_restore() { return 0; }
   // Without etcd it is the operator who decides that, at any time.
   virtual bool allows_writes() const = 0;
   // Whether workers may order commits at this moment, whichever process has decided that.

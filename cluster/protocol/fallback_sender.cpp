@@ -38,6 +38,9 @@ void FallbackSender::receive(const Name& peer, const Message& message, Time now)
 
 Output FallbackSender::step(Time now) {
   const Context context = context_at(now);
+  const uint64_t signs = engine_->signs_of_restore();
+  if (std::exchange(signs_of_restore_, signs) != signs && leader_)
+    take(context, {});  // only the relay can tell
   for (const Name& peer : links_.peers()) {
     if (now - links_.last_round_trip(peer) >= settings_.link_timeout) hang_up(peer);
   }

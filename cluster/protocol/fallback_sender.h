@@ -56,6 +56,7 @@ class FallbackSender final : public Participant {
   std::optional<Time> asked_at_;  // if the relay has yet to answer
   Time answered_at_{};
   bool stands_in_ = false;
+  uint64_t signs_of_restore_ = 0;
   uint64_t work_seen_ = 0;
   Time busy_until_{};
 };

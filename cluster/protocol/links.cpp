@@ -3,7 +3,7 @@
 namespace wharf::cluster {
 
 void Links::open(const Name& peer, Time now) {
-  links_[peer] = {.opened = mark(), .run = runs_[host_of(peer)], .echoed_at = now};
+  links_[peer] = {.opened = mark(), .opened_at = now, .run = runs_[host_of(peer)], .echoed_at = now};
 }
 
 void Links::receive(const Name& peer, const Pulse& pulse, Time now) {
@@ -67,6 +67,10 @@ bool Links::trusts_etcd(const Context& context) const {
 
 bool Links::trusts_any() const {
   return std::ranges::any_of(links_, [&](const auto& each) { return is_proven(each.second.opened); });
+}
+
+bool Links::has_echoed(const Name& peer, uint64_t beat, Time opened_by) const {
+  return is_usable(peer) && links_.at(peer).opened_at <= opened_by && links_.at(peer).echoed >= beat;
 }
 
 void Links::learn_run(const Name& peer, uint64_t run) {

@@ -39,6 +39,7 @@ class Links {
   void trust_until(uint64_t beat) { proven_ = beat; }
   void trust_all() { proven_ = beat_; }
   bool trusts_any() const;  // link to a peer
+  bool has_echoed(const Name& peer, uint64_t beat, Time opened_by) const;
 
   // Two machines may claim one name. Only the one with the newest run is listened to.
   void learn_run(const Name& peer, uint64_t run);
@@ -57,7 +58,8 @@ class Links {
  private:
   struct Link {
     uint64_t opened = 0;  // a beat
-    uint64_t run = 0;     // the peer's newest at the opening, or a later one that it has shown
+    Time opened_at{};
+    uint64_t run = 0;  // the peer's newest at the opening, or a later one that it has shown
     uint64_t echoed = 0;
     Time echoed_at{};
     Time kept_at{};  // by note_round_trip

@@ -59,24 +59,12 @@ Output Node::step(Time now) {
   tend_installation(context, run_.follower ? run_.follower->primary() : Name());
   // It may report the log that is being replaced, which then is no longer there to lead with.
   if (engine_->is_installing()) run_.spent_term = run_.promise;
+  check_machine(context);
   check_history(context);
   check_links(context);
   resume_run(context);
   end_fallback_if_outdated();
-  // Before any reader is released, since a program may write as soon as it has read.
-  if (Forwarding* forwarding = engine_->forwarding(); forwarding != nullptr && stored_.revision != 0) {
-    if (record().has_route(name_)) forwarding->expect_route();
-    forwarding->allow(record().may_write(name_));
-  }
-  lead(context);
-  if (auto& follower = run_.follower) {
-    run_.sure = run_.sure || (run_.resumed_term == 0 && follower->has_caught_up(*engine_));
-    follower->step(context, run_.sure, links_.is_usable(follower->primary()));
-  }
-  if (auto& follower = run_.fallback_follower)
-    follower->step(context, run_.sure, now - follower->heard_at() < 2 * settings_.heartbeat);
-  step_routes(context);
-  ask_etcd(context);
+  if (!doubt_) play_role(context);
   check_invariants();
 
   // Pulses go first, since a peer ignores the rest until one has told it of this run.
@@ -90,6 +78,23 @@ Output Node::step(Time now) {
                                .resumed = {resumed_.begin(), resumed_.end()}});
   std::rotate(messages.begin(), messages.begin() + others, messages.end());
   return std::exchange(output_, {});
+}
+
+void Node::play_role(const Context& context) {
+  // Before any reader is released, since a program may write as soon as it has read.
+  if (Forwarding* forwarding = engine_->forwarding(); forwarding != nullptr && stored_.revision != 0) {
+    if (record().has_route(name_)) forwarding->expect_route();
+    forwarding->allow(record().may_write(name_));
+  }
+  lead(context);
+  if (auto& follower = run_.follower) {
+    run_.sure = run_.sure || (run_.resumed_term == 0 && follower->has_caught_up(*engine_));
+    follower->step(context, run_.sure, links_.is_usable(follower->primary()));
+  }
+  if (auto& follower = run_.fallback_follower)
+    follower->step(context, run_.sure, context.now - follower->heard_at() < 2 * settings_.heartbeat);
+  step_routes(context);
+  ask_etcd(context);
 }
 
 Status Node::status() const {
@@ -183,7 +188,7 @@ void Node::commission_fallback(const Context& context, const Pulse& pulse) {
   if (std::exchange(fallback_beat_, pulse.beat) != pulse.beat) beat_after_fallback_ = links_.mark();
   end_fallback_if_outdated();
   Commission commission;
-  if (const auto& leader = run_.leader; leader && leader->is_open()) {
+  if (const auto& leader = run_.leader; leader && leader->is_open() && !doubt_) {
     if (pulse.stance.run == run_.id && !links_.is_proven(pulse.echo)) links_.trust_until(pulse.echo);
     commission = {.run = run_.id, .first = leader->first(), .awaited = links_.last_mark()};
     if (links_.is_proven(beat_after_fallback_)) commission.proven = fallback_beat_;
@@ -213,6 +218,26 @@ void Node::close_link(const Name& peer) {
   // Another spare would count its rounds and beats anew.
   if (auto& follower = run_.fallback_follower; follower && follower->primary() == peer) follower.reset();
   if (peer == fallback_of(name_)) fallback_beat_ = 0;
+}
+
+// A restore can be so quick that a link outlives it, and that link would prove the run. But no link outlives it to a voter with which
+// this node has confirmed a commit since. So after a sign, the run goes on only once every voter has echoed on a link from before.
+void Node::check_machine(const Context& context) {
+  const uint64_t signs = engine_->signs_of_restore();
+  if (std::exchange(signs_of_restore_, signs) != signs && run_.id != 0) doubt_ = {links_.mark(), context.now};
+  if (!doubt_) return;
+  const Doubt doubt = *doubt_;
+  const auto has_echoed = [&](const Name& name) {
+    return name == name_ || links_.has_echoed(name, doubt.beat, doubt.since - settings_.link_timeout);
+  };
+  if (std::ranges::all_of(record().voters, has_echoed) &&
+      std::ranges::all_of(record().next_voters, has_echoed)) {
+    doubt_.reset();
+  } else if (context.now - doubt.since >= settings_.silence / 2) {
+    note_lapse();
+    leave_run(context,
+              "the machine may have been restored from a snapshot, and not every voter could rule that out");
+  }
 }
 
 // An engine loses its history if an undo meets damage, or a copy fails part-way. No election may trust this run's report then.
@@ -281,6 +306,7 @@ void Node::end_run(const Context& context, const std::string& cause) {
   set_writes(Writes::forbidden);
   context.note("session " + std::to_string(run_.id) + " has ended: " + cause);
   run_ = {};
+  doubt_.reset();
   links_.trust_until(0);
 }
 

@@ -65,11 +65,19 @@ class Node final : public LinkedNode {
     uint64_t term = 0;
   };
 
+  // Whether the machine was restored. Meanwhile the node only sends pulses.
+  struct Doubt {
+    uint64_t beat = 0;
+    Time since{};
+  };
+
+  void play_role(const Context& context);
   void dispatch(const Context& context, const Name& peer, const Message& message) override;
   void follow(const Context& context, const Name& peer, const Append& append);
   void commission_fallback(const Context& context, const Pulse& pulse);
   void end_fallback_if_outdated();
   void close_link(const Name& peer) override;
+  void check_machine(const Context& context);
   void check_history(const Context& context);
   void check_links(const Context& context);
 
@@ -119,6 +127,8 @@ class Node final : public LinkedNode {
   void check_change(const Record& next) const;
 
   Run run_;
+  uint64_t signs_of_restore_ = 0;
+  std::optional<Doubt> doubt_;
   std::optional<Lapse> lapsed_;              // its last run, if that may be resumed
   std::set<uint64_t> resumed_;               // runs, of any member, that must end before this node reports
   std::map<uint64_t, Uncounted> uncounted_;  // by term, from the last opened one on

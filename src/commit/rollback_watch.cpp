@@ -6,6 +6,7 @@
 #include "log/clock.h"
 #include "platform/file.h"
 #include "platform/process.h"
+#include "platform/reseed_watch.h"
 
 namespace wharf {
 namespace {
@@ -54,8 +55,8 @@ void RollbackWatch::check_clock(const Region& region, platform::Nanos uptime) {
   own_setting_ = setting;
 }
 
-// A reseed comes every minute anyway, and a device event with every container, so the sign is both together. The events are
-// read first, so that a restore between the two readings cannot be noted as an event alone.
+// A reseed comes every minute anyway, and a device event with every container. So the sign is both together, or a reseed too many.
+// The events are read first, so that a restore between the two readings cannot be noted as an event alone.
 void RollbackWatch::check_generation(const Region& region, platform::Nanos uptime) {
   HistoryState& state = region->history;
   const auto looked_at = static_cast<platform::Nanos>(state.looked_at.load());
@@ -67,15 +68,19 @@ void RollbackWatch::check_generation(const Region& region, platform::Nanos uptim
     blind_until_ = uptime + look_interval;
     return;
   }
+  // In the reverse order of their stores, or another's note of this very reseed would pass for the one before.
+  const auto reseeded_at = static_cast<platform::Nanos>(state.reseeded_at.load());
+  const uint64_t counted = state.reseeds.load();
   const uint64_t reseeds = reseeds_.read();
-  const bool is_reseeded = reseeds != state.reseeds.load();
-  const bool awaits_event =
-      looked_at - static_cast<platform::Nanos>(state.reseeded_at.load()) < event_delay_max;
+  const bool is_reseeded = reseeds != counted;
+  if (is_reseeded && platform::are_too_many_reseeds(reseeds - counted + 1, reseeded_at, uptime))
+    renew_epoch(region);
+  const bool awaits_event = looked_at - reseeded_at < event_delay_max;
   const bool has_event = events != state.device_events.load();
   if ((is_reseeded || awaits_event) && has_event) renew_epoch(region);
-  if (is_reseeded && !has_event) state.reseeded_at.store(uptime);
   state.device_events.store(events);
   state.reseeds.store(reseeds);
+  if (is_reseeded) state.reseeded_at.store(looked_at);  // the earliest that it can have been
   state.looked_at.store(uptime);
 }
 

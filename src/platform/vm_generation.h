@@ -1,5 +1,5 @@
 // What any process can see of a virtual machine's generation. When the hypervisor says that it has restored a snapshot,
-// Linux's vmgenid driver reseeds the kernel's random numbers, and then sends a device event. The generation itself is not shown.
+// Linux's vmgenid driver reseeds the kernel's random numbers, and some vendors' then send a device event. The generation is not shown.
 #pragma once
 
 #include <array>

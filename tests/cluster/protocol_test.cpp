@@ -49,6 +49,21 @@ class Protocol : public testing::Test {
     world.heal_network();
   }
 
+  // The image is from before a commit of a and b. No byte passes between the victim and c meanwhile, so that link lives on.
+  void restore_at_once_and_lose(Host& victim, Host& other) {
+    victim.deaf_to = {"c"};
+    c.deaf_to = {"a", "b"};
+    world.run_for(10ms);
+    const Machine image = victim;
+    ASSERT_TRUE(commits(a));
+    world.cut_power(other);
+    world.run_for(1ms);
+    static_cast<Machine&>(victim) = image;
+    victim.checked = 0;
+    victim.engine.show_restore();
+    world.heal_network();
+  }
+
   // Its commits are no part of this cluster's order, so the checker is not shown them.
   void start_c_on_foreign(const StandIn& disk) {
     world.replace_disk(c, {});
@@ -351,6 +366,43 @@ TEST_F(Protocol, ARestoredStandbyElectsNobodyWithoutTheThirdVoter) {
   commit_without_c_and_lose_a();
   world.restore(b, image);
   expect_to_wait_for_a();
+}
+
+TEST_F(Protocol, AStandbyThatIsToldOfItsRestoreElectsNobodyThoughALinkHasOutlivedThat) {
+  restore_at_once_and_lose(b, a);
+  expect_to_wait_for_a();
+}
+
+TEST_F(Protocol, APrimaryThatIsToldOfItsRestoreConfirmsNothingThoughALinkHasOutlivedThat) {
+  restore_at_once_and_lose(a, b);
+  EXPECT_FALSE(commits(a));
+  EXPECT_FALSE(elects());
+  world.start(b);
+  expect_all_level();
+}
+
+TEST_F(Protocol, AFalseSignOfARestoreCostsNoRunWhileEveryVoterAnswers) {
+  const Record before = world.record();
+  for (const std::vector<Host*>& hosts : {std::vector{&b}, std::vector{&a}, std::vector{&a, &b, &c}}) {
+    for (Host* host : hosts) host->engine.show_restore();
+    EXPECT_TRUE(commits(a));
+    expect_all_level();
+  }
+  EXPECT_EQ(world.record(), before);
+}
+
+TEST_F(Protocol, AFalseSignOfARestoreBesideAHungVoterStopsNothingForLong) {
+  c.is_busy = true;
+  b.engine.show_restore();
+  world.run_for(2s);
+  ASSERT_NE(world.primary(), nullptr);
+  EXPECT_TRUE(commits(*world.primary()));
+}
+
+TEST_F(Protocol, AFallbackSenderThatIsToldOfARestoreConfirmsNothing) {
+  restore_at_once_and_lose(a, b);
+  a.paused_alone = {"a"};
+  EXPECT_FALSE(commits(a));
 }
 
 TEST_F(Protocol, ARestoredPrimarysLongerLogDoesNotWin) {

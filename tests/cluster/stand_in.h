@@ -27,6 +27,8 @@ class StandIn final : public Engine {
   void allow_writes(bool allowed) override { writes_allowed_ = allowed; }
   bool allows_writes() const override { return writes_allowed_; }
   bool takes_writes() const override { return writes_allowed_; }
+  uint64_t signs_of_restore() override { return signs_of_restore_; }
+  void show_restore() { ++signs_of_restore_; }
   void end_fallback() override { ++fallbacks_ended_; }
   uint64_t fallbacks_ended() const { return fallbacks_ended_; }
   std::optional<CopyPart> read_copy(const Name& standby, const CopyWish& wish, size_t bytes_max) override;
@@ -81,6 +83,7 @@ class StandIn final : public Engine {
   uint64_t steps_left_ = 0;
   std::map<Name, CopyPart> last_parts_;
   uint64_t fallbacks_ended_ = 0;
+  uint64_t signs_of_restore_ = 0;
   uint64_t read_index_ = 0;
   uint64_t released_read_index_ = 0;
 };

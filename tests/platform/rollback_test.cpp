@@ -6,7 +6,7 @@
 #include "history/tokens.h"
 #include "operations/fixture.h"
 #include "platform/calls.h"
-#include "platform/vm_generation.h"
+#include "platform/reseed_watch.h"
 #include "tree/nonces.h"
 #include "tree/space.h"
 
@@ -216,6 +216,49 @@ TEST_F(Rollback, ProgramsThatDisagreeOnTheDateDoNotBeginAnEpochWithEachCommit) {
     tags.insert(tag_of_commit(turn % 2 == 0 ? first : second));
   }
   EXPECT_LT(tags.size(), 10U);
+}
+
+// Linux sends no device event with a new generation. The session's notes are made to say that the last reseed is news.
+TEST_F(Rollback, AReseedThatComesTooSoonAfterTheLastBeginsAnEpoch) {
+  const platform::Nanos lately = platform::uptime() - platform::second;
+  if (platform::ReseedCounter().read() == 0 || !platform::are_too_many_reseeds(2, lately, lately))
+    GTEST_SKIP() << "this machine shows no reseeds, or has only just started";
+  Database database = open();
+  HistoryState& state = Database::State::engine_behind(database).handle().log().region()->history;
+  for (int round = 0; round < 3; ++round) {  // since another program's device event could do the same
+    const uint64_t tag = tag_of_commit(database);
+    state.reseeded_at.store(platform::uptime());
+    state.reseeds.store(state.reseeds.load() - 1);
+    EXPECT_NE(tag_of_commit(database), tag);
+  }
+}
+
+// The kernel's own come at these seconds, and the watch looks at the start of each second unless it sleeps.
+std::vector<int> signs_among(std::multiset<int> reseeds, int sleeps_from = 0, int sleeps_to = 0) {
+  reseeds.insert({1, 2, 3, 4, 6, 9, 13, 19, 28, 42, 63, 94, 141, 201, 263, 323, 386, 446, 506});
+  platform::ReseedWatch watch;
+  std::vector<int> signs;
+  for (int now = 0; now < 560; ++now) {
+    if (sleeps_from <= now && now < sleeps_to) continue;
+    const auto count = static_cast<uint64_t>(1 + std::distance(reseeds.begin(), reseeds.upper_bound(now)));
+    if (watch.note(count, now * platform::second, now * platform::second)) signs.push_back(now);
+  }
+  return signs;
+}
+
+TEST(VmGeneration, TheKernelsOwnReseedsAreNoSignHoweverLateTheyAreSeen) {
+  for (int from = 0; from < 400; from += 7) {
+    for (int to = from; to < 560; to += 11)
+      ASSERT_THAT(signs_among({}, from, to), testing::IsEmpty()) << from << " " << to;
+  }
+}
+
+TEST(VmGeneration, AnyOtherReseedIsASignAtOnceOrWithTheKernelsNext) {
+  for (int at = 201; at < 263; ++at) {
+    const std::vector<int> signs = signs_among({at});
+    ASSERT_FALSE(signs.empty()) << at;
+    EXPECT_EQ(signs.front(), at < 259 ? at : 263);
+  }
 }
 
 // It comes from a structure that the kernel does not promise to keep, where a random word would be a wrong guess.

@@ -225,7 +225,9 @@ class Run {
   }
 
   bool reset_link(Host& host) {
-    world_.reset_link(host, any_host().name);
+    const Host& peer = any_host();
+    if (&peer == &host) host.engine.show_restore();  // a false sign, which may cost it all its links
+    world_.reset_link(host, peer.name);
     return true;
   }
 
