@@ -33,6 +33,7 @@ class Interactive final : public Workspace::Observer, private ReadSet::Observer 
   void treat_reads(Table table, Reads treatment);
   bool keep_highest(Table table, Bytes key, size_t number_bytes);
   std::optional<uint64_t> draw_number(Table table, uint64_t floor);
+  const Locker::MoreTime& more_time() const { return more_time_; }
   Habit* habit() const { return locker_.kind(); }
 
  private:

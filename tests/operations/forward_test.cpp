@@ -152,6 +152,22 @@ TEST_F(Forwarding, AStandbysLocksEndWithItsTransactionOrItsLink) {
   EXPECT_EQ(get(standby()), "2");
 }
 
+TEST_F(Forwarding, AnInteractiveCommitWaitsForAnExclusiveTransactionOnlyWhileItIsGrantedTime) {
+  for (const bool holder_ends : {false, true}) {
+    std::atomic<int> grants = 0;
+    InteractiveTransaction transaction(standby().begin_durable(),
+                                       [&] { return ++grants <= 3 || holder_ends ? 20ms : 0ms; });
+    increment(transaction);
+    Transaction holder = primary().begin_exclusive();
+    auto commit = std::async(std::launch::async, [&] { return error_of([&] { transaction.commit(); }); });
+    EXPECT_TRUE(eventually([&] { return grants > 3; }));
+    if (holder_ends) holder.rollback();
+    EXPECT_EQ(commit.get(), holder_ends ? std::nullopt : std::optional(Errc::busy));
+    if (!holder_ends) holder.rollback();
+    EXPECT_EQ(get(standby()), holder_ends ? "1" : "0");
+  }
+}
+
 TEST_F(Forwarding, AnInteractiveTransactionShowsNoRowOfACommitThatWasUndone) {
   InteractiveTransaction transaction(primary().begin_durable(), {});
   hosts().hold({.commits = true}, true);

@@ -9,6 +9,7 @@
 #include "txn/forward/receipts.h"
 #include "txn/forward/remote_locks.h"
 #include "txn/forward/request.h"
+#include "txn/forward/sender.h"
 #include "txn/update.h"
 
 namespace wharf::txn::forward {
@@ -449,10 +450,10 @@ Nanos Applier::Parts::refuse_overdue() {
       answer(job, Outcome::lost);
     } else {
       reached("forward.overdue");
-      const char* const what =
-          job.state == Job::State::gives_way ? "a transaction that has priority on the same keys"
-          : locked || ExclusiveGate::holder(handle.log().region()) ? "an exclusive transaction"
-                                                                   : "a turn to commit";
+      const char* const what = job.state == Job::State::gives_way
+                                   ? "a transaction that has priority on the same keys"
+                               : locked || ExclusiveGate::holder(handle.log().region()) ? the_gates_holder
+                                                                                        : "a turn to commit";
       refuse(job, Error(Errc::busy, concat("timed out waiting for ", what,
                                            "; nothing was committed, so try again or raise the timeout")));
     }

@@ -12,6 +12,7 @@
 #include "txn/forward/chain.h"
 #include "txn/forward/request.h"
 #include "txn/forward/sender.h"
+#include "txn/interactive.h"
 
 namespace wharf::txn::forward {
 namespace {
@@ -294,7 +295,12 @@ Ticket forward_commit(Workspace& workspace, Wait wait, Workspace* reader) {
     parcel.terms.lock = workspace.forwarding().lock->load() / 2;
   if (is_exclusive && parcel.terms.lock == 0 && !is_guarded) fail_lost_gate(handle);
   workspace.stopwatch().begin_commit(workspace.writes().row_count(), workspace.writes().totals().bytes);
-  Sent sent = send(workspace, parcel, deadline).value();
+  // A copy, since the transaction may end before its commit is settled.
+  const Locker::MoreTime more_time = workspace.is_observed() && !is_exclusive
+                                         ? static_cast<Interactive&>(*workspace.kept_observer()).more_time()
+                                         : nullptr;
+  Sent sent = more_time ? send_while_granted(workspace, parcel, deadline, more_time)
+                        : send(workspace, parcel, deadline).value();
   if (sent.lost && is_guarded && std::exchange(parcel.terms.lock, 0) != 0)
     sent = send(workspace, parcel, deadline).value();
   if (sent.failure) throw Error(*sent.failure);

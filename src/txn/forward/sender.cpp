@@ -199,7 +199,7 @@ std::optional<Sent> send_once(Workspace& workspace, const Parcel& parcel, bool i
   Part part{0, post.slot(), checksum_of_request(parcel.request), 0, total, parcel.terms};
   for (bool is_last = false; !is_last; part.offset += room) {
     is_last = total - part.offset <= room;
-    part.terms.patience = deadline.left();
+    part.terms.patience = std::min(deadline.left(), parcel.patience_max);
     part.terms.trip = static_cast<Nanos>(outbox->trip.get());
     if (!post.publish(message_of(part, parcel.request.substr(part.offset, room)),
                       total <= room ? parcel.written : KeyFilter{}, !is_last, may_go))
@@ -231,6 +231,24 @@ std::optional<Sent> send(Workspace& workspace, const Parcel& parcel, const Deadl
     if (nap == 0) continue;
     deadline.check(workspace.handle().path(), "the cluster's primary to take the commit");
     platform::sleep_for(nap);
+  }
+}
+
+Sent send_while_granted(Workspace& workspace, Parcel parcel, const Deadline& deadline,
+                        const std::function<std::chrono::nanoseconds()>& more_time) {
+  Nanos span = platform::second + static_cast<Nanos>(parcel.request.size()) * time_per_byte;
+  for (Nanos granted_until = platform::now() + span;;) {
+    parcel.patience_max = granted_until - platform::now();
+    Sent sent = send(workspace, parcel, deadline).value();
+    if (!sent.failure || sent.failure->code() != Errc::busy || deadline.passed()) return sent;
+    // Any other wait is for the primary's own work, which may need one long try.
+    if (std::string_view(sent.failure->what()).find(the_gates_holder) == std::string_view::npos)
+      granted_until = platform::now() + (span = std::min(2 * span, deadline.left()));
+    while (granted_until <= platform::now()) {
+      const Nanos more = std::min(more_time().count(), deadline.left());
+      if (more <= 0) return sent;
+      granted_until += more;
+    }
   }
 }
 
