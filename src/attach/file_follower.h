@@ -22,6 +22,7 @@ class FileFollower final : public Lookout {
   void catch_up() override;
   void catch_up_with_roots() override;
   bool has_session() const override;
+  bool is_ahead_of_session(CommitNumber commit) override;
   LogPosition as_seen_now(LogPosition position) override;
   Sight hold_newest() override;
   bool try_hold(LogPosition position) override;

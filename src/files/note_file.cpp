@@ -16,7 +16,10 @@ struct Note {
   uint64_t magic = 0;
   platform::FileTime born = 0;  // of the file, which tells it from a copy
   uint64_t through_overlay = 0;
+  uint64_t unused = 0;
+  Published published{};
 };
+static_assert(offsetof(Note, published) == Published::offset);
 
 bool is_on_overlay(const File& file) {
   return file.file_system() == platform::FileSystemKind::overlay;
@@ -41,8 +44,8 @@ std::optional<Note> contents_of_note(const File& file) {
 // `chmod -R +t` gives that to users' files.
 bool is_a_note(const File& file) {
   const uint64_t size = file.status().size;
-  return size == 0 || ((size == sizeof(Note) || size == sizeof(Witness)) && file.is_flagged()) ||
-         contents_of_note(file);
+  const bool has_its_size = size == sizeof(Note) || size == offsetof(Note, unused) || size == sizeof(Witness);
+  return size == 0 || (has_its_size && file.is_flagged()) || contents_of_note(file);
 }
 
 bool may_be_planted(const File& note, const File& main, const File& log) {
@@ -74,6 +77,11 @@ bool is_witness_of(const Witness& witness, const FileHeader& file) {
 Witness NoteFile::read(const File& main, const File& log) {
   std::optional<File> file;
   return read_note(main, log, file).value_or(Note{}).witness;
+}
+
+Published NoteFile::read_published(const File& main, const File& log) {
+  std::optional<File> file;
+  return read_note(main, log, file).value_or(Note{}).published;
 }
 
 bool NoteFile::was_made_across_an_overlay(const File& main, const File& log) {

@@ -1,6 +1,7 @@
 // The file "-note": the few facts about a session that must outlive its memory.
 //
 //   how far its log had got           log/witness.h
+//   how far its handles can see       log/witness.h
 //   whether it came through an overlay  since its locks cannot be seen from the other side of one
 //
 // A note can only make an open fail that might have gone wrong, so a session goes on without one if it must, and counts
@@ -19,8 +20,9 @@ bool is_witness_of(const Witness& witness, const FileHeader& file);
 
 class NoteFile {
  public:
-  // These two look at what has the name. A note that is missing, unreadable or a stranger's says nothing.
+  // These three look at what has the name. A note that is missing, unreadable or a stranger's says nothing.
   static Witness read(const platform::File& main, const platform::File& log);
+  static Published read_published(const platform::File& main, const platform::File& log);
   static bool was_made_across_an_overlay(const platform::File& main, const platform::File& log);
   // For one who knows that no session is using it.
   static void remove(const platform::Path& main);

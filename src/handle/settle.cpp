@@ -6,9 +6,12 @@
 #include "log/traffic.h"
 #include "shared/confirmed.h"
 #include "shared/holder.h"
+#include "shared/lookout.h"
 
 namespace wharf {
 namespace {
+
+constexpr platform::Nanos publishing_nap = 2 * platform::millisecond;
 
 // An Errc::outcome_unknown for a commit behind damage in the log. `cause` is what kept a checkpoint from passing that.
 struct BehindDamage : Error {
@@ -35,6 +38,11 @@ void check_is_recoverable(Handle& handle, Committer* waiter, LogPosition positio
     obstacle = handle.log().find_damage();
   }
   if (obstacle) throw BehindDamage(handle.path(), *obstacle);
+}
+
+bool is_ahead_of_session(Handle& handle, const Finding& commit) {
+  Lookout* const lookout = handle.files().lookout();
+  return lookout != nullptr && lookout->is_ahead_of_session(commit.point.number);
 }
 
 // For an answer that the application is given. `last` is the latest position that the commit may have.
@@ -87,6 +95,12 @@ Fate settle_found(Handle& handle, const std::function<Finding()>& find) {
     const bool can_wait_for_position = !looks_on && !is_of_cluster(region);
     const Finding commit = can_wait_for_position ? find() : await_finding(handle, find, deadline);
     if (commit.fate == Fate::absent || commit.fate == Fate::unknown) return commit.fate;
+    if (commit.fate == Fate::confirmed && is_ahead_of_session(handle, commit)) {
+      reached("onlooker.awaits_session");
+      deadline.check(handle.path(), "the writers to finish the flush of that commit");
+      handle.await_commit_after(handle.confirmed(), deadline.nap(publishing_nap));
+      continue;
+    }
     if (commit.fate == Fate::confirmed) {
       acknowledge(handle, nullptr, commit.latest, commit.latest, deadline);
       return Fate::confirmed;
@@ -107,6 +121,7 @@ bool try_settle(Handle& handle, const Finding& commit) {
     handle.outcomes().see_to_flush(commit);
     return false;
   }
+  if (is_ahead_of_session(handle, commit)) return false;
   bool is_settled = true;
   handle.outcomes().noting_doubt(commit.latest, [&] {
     try {

@@ -13,6 +13,20 @@ bool note_synced_end(const Region& region, const std::function<void(LogPosition)
   return true;
 }
 
+// A late write takes it back too.
+uint64_t write_published(const Region& region, platform::StartWriter& note) {
+  const auto now = [&] {
+    return Published{region->flush.durable.point().commit, region->flush.durable_in.load()};
+  };
+  for (;;) {
+    const Published published = now();
+    reached("flush.before_published_note");
+    const auto write = [&] { note.write(bytes_of(published).first<sizeof published>()); };
+    if (!region.errors().attempt("note.write", write) || now().commit == published.commit)
+      return published.durable_in;
+  }
+}
+
 void write_witness(const Region& region, platform::StartWriter& note) {
   const auto write = [&](LogPosition synced) {
     const Witness witness{synced, region->flush.durable_in.load()};

@@ -16,6 +16,18 @@ struct Witness {
   uint64_t durable_in = 0;  // as in FlushState
 };
 
+// How far the handles of a session can see. A commit is on the disk, and in the Witness, a moment before they can, or longer if its
+// flusher is paused. An onlooker confirms no later commit, since an ordinary snapshot that began afterwards might lack it.
+struct Published {
+  static constexpr uint32_t offset = 48;  // in the note
+
+  CommitNumber commit{};
+  uint64_t durable_in = 0;  // as in FlushState
+};
+
+// For a flusher, before its first write to that log and after it has raised `durable`. Returns `durable_in`.
+uint64_t write_published(const Region& region, platform::StartWriter& note);
+
 // These are for a flusher, after it has raised `synced` and before it raises `durable`. The first is false if `write` fails.
 bool note_synced_end(const Region& region, const std::function<void(LogPosition)>& write);
 void write_witness(const Region& region, platform::StartWriter& note);  // at the start of the file

@@ -26,6 +26,8 @@ class Lookout {
   // The same, for a reader that has its snapshot. Commits that the disk has failed to store are then no error.
   virtual void catch_up_with_roots() = 0;
   virtual bool has_session() const = 0;  // whether any handle that can write may have the database open
+  // For a commit that it has taken in: whether the session's snapshots may still lack that. See Published.
+  virtual bool is_ahead_of_session(CommitNumber commit) = 0;
   // A closed file has a lower position while a session has it open. This gives that for the higher, and leaves any other.
   virtual LogPosition as_seen_now(LogPosition position) = 0;
 

@@ -1,12 +1,14 @@
 // Readers without write access, beside writers.
 #include "api/state.h"
 #include "base/fail.h"
+#include "base/hooks.h"
 #include "operations/fixture.h"
 #include "ops/watch/watch.h"
 #include "platform/file.h"
 #include "replica/tap.h"
 #include "support/handle_of.h"
 #include "wharf/diagnostics.h"
+#include "wharf/events.h"
 #include "wharf/feed.h"
 
 namespace wharf::test {
@@ -243,6 +245,38 @@ TEST_F(Onlooker, CallsNoCommitLostWhileAWriterMayStillFlushIt) {
   paused->kill();
   EXPECT_TRUE(eventually([&] { return !caught([&] { EXPECT_FALSE(reader.holds(next)); }, Errc::busy); }));
   EXPECT_TRUE(rows_in(reader.snapshot(Freshness::latest())) == first_);
+}
+
+TEST_F(Onlooker, ConfirmsNoCommitThatAMembersSnapshotWouldLack) {
+  Database member = writer(), reader = onlooker(50ms);
+  put_rows(member, "t", {{"marks", "the file in use"}});
+  for (const std::string step : {"flush.before_sync", "flush.before_publish"}) {
+    const Shared<std::atomic<uint64_t>> token;
+    Child flusher([&] {
+      Database database = writer();
+      const Table table = database.table("t");
+      instrumented::on_step([&](std::string_view reached) {
+        if (reached == step && eventually([&] { return *token != 0; })) raise(SIGSTOP);
+      });
+      *token = database.update_deferred([&](Transaction& txn) { txn.put(table, "key", step); }).token;
+      database.wait({*token});
+    });
+    ASSERT_TRUE(flusher.stops());
+    const Ticket ticket{*token};
+    const auto has_it = [&](Database& database) { return rows_in(database.snapshot())["key"] == step; };
+    ASSERT_TRUE(has_it(reader));
+    // The member's own thread may take the flush over at any time.
+    EXPECT_TRUE(!reader.poll(ticket) || has_it(member));
+    EXPECT_TRUE(caught([&] { reader.wait(ticket); }, Errc::busy) || has_it(member));
+    EXPECT_TRUE(caught([&] { return reader.holds(reader.snapshot().point()); }, Errc::busy) ||
+                has_it(member));
+    Notifier notifier(reader);
+    notifier.expect_durable(ticket);
+    member.wait(ticket);
+    EXPECT_TRUE(reader.poll(ticket));
+    EXPECT_TRUE(eventually([&] { return notifier.next().has_value(); }));
+    flusher.kill();
+  }
 }
 
 TEST_F(Onlooker, ConfirmsTicketsAndHearsOfChanges) {

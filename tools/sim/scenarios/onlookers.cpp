@@ -54,6 +54,17 @@ void onlookers_at_the_tail(Plan& plan) {
                  {.step = "onlooker.syncs_tail", .fault = Fault::fail_write_back}};
 }
 
+// They ask about tickets whose flusher sleeps before the session knows of its flush, or before the note says so.
+void onlookers_ahead_of_session(Plan& plan) {
+  cast(plan, {4, 8, 60}, {{update_deferred, 1}, {read, 6}}, Ending::cut_power);
+  plan.read_only_one_in = 2;
+  plan.barred_one_in = 1;
+  for (int round = 0; round < 4; ++round) {
+    for (const char* step : {"flush.before_publish", "flush.before_sync", "flush.before_published_note"})
+      plan.script.push_back({.step = step, .fault = Fault::pause, .one_in = 2});
+  }
+}
+
 // A writer dies between the two copies of a flush, one of them looks, and the only copy then rots.
 void onlooker_beside_one_copy(Plan& plan) {
   onlookers_at_the_tail(plan);
@@ -127,6 +138,7 @@ Scenarios onlookers_scenarios() {
   return {{"onlookers", onlookers},
           {"watching-onlookers", watching_onlookers},
           {"sleeping-onlookers", sleeping_onlookers},
+          {"onlookers-ahead-of-session", onlookers_ahead_of_session},
           {"onlookers-at-the-tail", onlookers_at_the_tail},
           {"onlooker-beside-one-copy", onlooker_beside_one_copy},
           {"onlooker-with-lost-record", onlooker_with_lost_record},

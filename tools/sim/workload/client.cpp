@@ -438,7 +438,9 @@ void Client::ask_about_any_ticket() {
     return;
   }
   world_.trace("T", record.id, "'s ticket is confirmed");
-  if (is_inherited && world_.scheduler.process().looks_on)
+  // Only the note tells an onlooker what the other handles can see, and trouble with the disk may have kept that from being written.
+  const bool may_lack_note = world_.injector.io_error_since(1) || world_.injector.disk_full_since(1);
+  if (is_inherited && world_.scheduler.process().looks_on && (!wrote || may_lack_note))
     return history.acknowledge_to_onlooker(record.epoch, wrote ? record.position : 0);
   if (is_inherited && wrote) return history.acknowledge_ticket(record);
   // The token of a transaction that wrote nothing stands for the commits that it saw, and not for its position.
