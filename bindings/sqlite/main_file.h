@@ -69,7 +69,7 @@ class MainFile final : public WalFrames::Pages {
   int begin_for(Checkpoint checkpoint, Tries& tries);
   Snapshot take_snapshot();
   void begin_reading();
-  bool begin_reading_if_standby();
+  bool begin_reading_if_standby(Intent intent);
   const char* attached_name() const;
   bool is_query_only() const;
   JournalMode journal_mode() const;

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <filesystem>
 #include <fstream>
+#include <thread>
 #include <utility>
 
 #include "bindings/sqlite_fixture.h"
@@ -78,6 +79,27 @@ TEST_F(Faults, APausedWriterHoldsUpOnlyWritersAndOnlyUntilItDies) {
   writer.kill();
   connect().run("update t set n = n + 2");
   EXPECT_EQ(sum(), 2000);
+}
+
+TEST_F(Faults, APlainBeginTakesItsTurnOnAStandbyThatMayWrite) {
+  Child hosts([&] {
+    std::array<int, 2> orders{};
+    if (pipe(orders.data()) != 0 || write(orders[1], "\n", 1) != 1 || dup2(orders[0], STDIN_FILENO) < 0 ||
+        std::freopen(dir_.file("answers").c_str(), "w", stdout) == nullptr)
+      throw std::runtime_error("cannot lead its input and output");
+    execl(WHARF_HOST_PAIR, WHARF_HOST_PAIR, dir_.file().c_str(), dir_.file("primary").c_str(), nullptr);
+  });
+  ASSERT_TRUE(eventually([&] { return std::ifstream(dir_.file("answers")).peek() != EOF; }));
+  const std::string increment =
+      "begin; select n from t where id = 1; update t set n = n + 1 where id = 1; commit";
+  SqlConnection plain = connect(), holder = connect();
+  plain.run(increment);
+  holder.run("begin immediate; update t set n = n + 1 where id = 1");
+  std::jthread waiter([&] { EXPECT_EQ(code_of(plain, increment), SQLITE_OK); });
+  std::this_thread::sleep_for(std::chrono::milliseconds(200));
+  holder.run("commit");
+  waiter.join();
+  EXPECT_EQ(holder.number("select sum(n) from t"), 3);
 }
 
 // Twenty seconds is far above its timeout, and below the 30 for which it waits for a disk.
