@@ -115,7 +115,24 @@ class LevelBatch extends AbstractChainedBatch {
   }
 }
 
+const strictEncodings = new WeakMap();
+
+// The encodings of bytes take strings too, and would give one key for all halves of surrogate pairs.
+function strict(encoding) {
+  if (!['buffer', 'view'].includes(encoding.commonName)) return encoding;
+  if (!strictEncodings.has(encoding)) {
+    const encode = (key) => encoding.encode(typeof key === 'string' ? toBuffer(key) : key);
+    const checked = Object.create(encoding, { encode: { value: encode } });
+    strictEncodings.set(encoding, checked).set(checked, checked);
+  }
+  return strictEncodings.get(encoding);
+}
+
 class Sublevel extends AbstractSublevel {
+  keyEncoding(encoding) {
+    return strict(super.keyEncoding(encoding));
+  }
+
   _chainedBatch() {
     return new LevelBatch(this);
   }
@@ -157,6 +174,10 @@ class WharfLevel extends AbstractLevel {
 
   get location() {
     return this.#location;
+  }
+
+  keyEncoding(encoding) {
+    return strict(super.keyEncoding(encoding));
   }
 
   async _open({ createIfMissing, errorIfExists }) {

@@ -5,7 +5,7 @@ const { isUint8Array } = require('node:util').types;
 
 function toBuffer(bytes) {
   if (typeof bytes === 'string' && /\p{Surrogate}/u.test(bytes))
-    throw new TypeError('a bound has half of a surrogate pair, which UTF-8 cannot hold');
+    throw new TypeError('a key or a bound has half of a surrogate pair, which UTF-8 cannot hold');
   if (typeof bytes === 'string' || bytes instanceof Uint8Array) return Buffer.from(bytes);
   throw new TypeError('a bound must be a string, a Buffer or a Uint8Array');
 }
