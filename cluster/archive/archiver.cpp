@@ -38,7 +38,8 @@ Archiver::Archiver(ArchiverOptions options)
       handle_(Database::State::engine_behind(database_).handle()),
       store_(open_store({options_.store.place, options_.store.endpoint, &handle_.files().main(),
                          options_.store.interrupted, options_.store.public_key_file})),
-      streamer_(handle_, *store_, std::chrono::nanoseconds(options_.interval).count(), options_.find_yield),
+      streamer_(handle_, *store_, std::chrono::nanoseconds(options_.interval).count(), options_.find_yield,
+                options_.has_another_key),
       status_file_(handle_.files().main()),
       status_{.place = store_->full_name()} {
   for (const Status& earlier : read_statuses(handle_.files().main().path())) {
@@ -209,7 +210,8 @@ bool Archiver::is_base_due() {
   if (surveyed_moves_ != moves_) return false;
   if (footing_.time == 0 || footing_.log_bytes > std::max(footing_.bytes, log_bytes_for_base_min))
     return true;
-  const std::chrono::milliseconds age(record_time_now() - footing_.time);
+  // By the clock that dates the commits and the bases, which on a standby is another host's.
+  const std::chrono::milliseconds age(std::max(head_.last.time, head_.reach.time) - footing_.time);
   return head_.last.number > footing_.number && std::chrono::abs(age) >= options_.base_interval;
 }
 

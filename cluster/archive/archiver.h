@@ -24,6 +24,7 @@ struct ArchiverOptions {
   Pace base_pace{};
   Log log{};
   FindYield find_yield{};
+  HasAnotherKey has_another_key{};
 };
 
 class Archiver {

@@ -20,6 +20,7 @@ struct Stretch {
   Point first;
   uint64_t first_serial;
   Source source{};
+  uint64_t reign = 0;  // the epoch of the cluster in which its last commit was made, if that is known
   std::optional<Lineage> lineage{};  // of its newest base, once that has been read
 };
 
@@ -137,6 +138,9 @@ bool was_restored_beside(const Stretch& later, const Stretch& earlier) {
 
 bool takes_place_of(Catalog& catalog, Stretch& later, const Stretch& earlier, std::span<const Stretch> all,
                     Evidence needed) {
+  // A primary that was replaced may go on for a while, and its clock may be ahead.
+  if (later.reign != 0 && later.reign < earlier.reign && later.source.name.id == earlier.source.name.id)
+    return false;
   const bool follows_gap = later.first.number > earlier.end.commit.number;
   // An epoch has one line of commits, but a database may have been taken back along it.
   if (follows_gap && later.first.epoch == earlier.end.tag && !was_in_use_after(catalog, earlier, later.end))
@@ -155,11 +159,12 @@ bool has_tag(const Stretch& stretch, uint64_t tag) {
 }
 
 // A replaced primary that returns archives before it hears of its successor, and so seems to be in use.
-void drop_those_that_yielded(Store& store, std::vector<Stretch>& stretches) {
+void drop_those_that_yielded(Store& store, std::span<const ReignName> reigns,
+                             std::vector<Stretch>& stretches) {
   const std::vector<YieldName> yields = names_in<YieldName>(store);
   if (yields.empty()) return;
   std::set<CommitId> yielded;
-  for (const ReignName& reign : names_in<ReignName>(store)) {
+  for (const ReignName& reign : reigns) {
     if (std::ranges::none_of(stretches, [&](const Stretch& each) { return has_tag(each, reign.tag); }))
       continue;
     for (const YieldName& yield : yields) {
@@ -174,7 +179,13 @@ std::vector<End> unreplaced_among(Catalog& catalog, const std::vector<End>& ends
   std::vector<Stretch> stretches;
   stretches.reserve(ends.size());
   for (const End& end : ends) stretches.push_back(stretch_to(catalog, end));
-  if (needed == Evidence::likelihood) drop_those_that_yielded(catalog.store(), stretches);
+  const std::vector<ReignName> reigns = names_in<ReignName>(catalog.store());
+  for (Stretch& stretch : stretches) {
+    for (const ReignName& reign : reigns) {
+      if (reign.tag == stretch.end.tag) stretch.reign = std::max(stretch.reign, reign.epoch);
+    }
+  }
+  if (needed == Evidence::likelihood) drop_those_that_yielded(catalog.store(), reigns, stretches);
   if (const std::vector<DatabaseName> databases = names_in<DatabaseName>(catalog.store());
       databases.size() > 1) {
     for (Stretch& stretch : stretches) stretch.source = source_of(catalog.store(), stretch.path, databases);
@@ -197,7 +208,15 @@ std::vector<End> latest_among(Catalog& catalog, const std::vector<End>& ends, Ev
     if (std::ranges::count(latest, original.last, &End::commit) != 0) continue;
     if (const auto end = std::ranges::find(ends, original.last, &End::commit); end != ends.end()) {
       latest.push_back(*end);
-    } else if (original.is_continued != 0) {
+      continue;
+    }
+    // Its status may lag behind the archive, as after a kill. Any later end may then be its own.
+    for (const End& end : ends) {
+      if (end.commit.number > original.last.number &&
+          std::ranges::count(latest, end.commit, &End::commit) == 0)
+        latest.push_back(end);
+    }
+    if (original.is_continued != 0) {
       for (LogObject* log : catalog.logs_after(original.last)) {
         const LogIndex* index = catalog.index_of(*log);
         if (index == nullptr) continue;

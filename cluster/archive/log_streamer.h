@@ -27,11 +27,13 @@ using FindYield = std::function<std::optional<YieldName>()>;
 // For one thread at a time. After an Error the next round tries again.
 class LogStreamer {
  public:
-  LogStreamer(Handle& handle, Store& store, platform::Nanos interval, FindYield find_yield = {})
+  LogStreamer(Handle& handle, Store& store, platform::Nanos interval, FindYield find_yield = {},
+              HasAnotherKey has_another_key = {})
       : handle_(handle),
         store_(store),
         interval_(interval),
         find_yield_(std::move(find_yield)),
+        originals_(store, handle, std::move(has_another_key)),
         head_{.writer = platform::random_u64(), .odometer = {1}} {}
 
   struct News {
@@ -75,7 +77,7 @@ class LogStreamer {
   bool holds_log_ = false;
   std::vector<int64_t> settings_;  // that are yet to be noted
   ClockNotes clock_notes_{store_};
-  Originals originals_{store_, handle_};
+  Originals originals_;
   LogWriter writer_{handle_.log().region().page_bytes()};
   std::optional<DatabaseName> admitted_;
   std::set<std::string> noted_;  // since then

@@ -5,17 +5,26 @@
 #include "platform/output.h"
 
 namespace wharf::archive {
+namespace {
 
-uint64_t id_of_database_at(const platform::Path& path) {
+std::optional<FileHeader> header_at(const platform::Path& path) {
   std::optional<FileHeader> header;
   unrecorded("its status is then believed", [&] {
     if (const std::optional<platform::File> file = platform::File::open(path, platform::Access::read))
       header = read_file_header(*file);
   });
+  return header;
+}
+
+}  // namespace
+
+uint64_t id_of_database_at(const platform::Path& path) {
+  const std::optional<FileHeader> header = header_at(path);
   return header ? header->identity.database_id : 0;
 }
 
-// Another file at a path that has been used before is a newcomer too.
+// Another file at a path that has been used before is a newcomer too. But it may be the original, restored in place, so the
+// path also keeps its first home, and those who came in between go on looking at it.
 void Originals::arrive(uint64_t serial) {
   const std::string& own_path = own_.path().text();
   std::vector<HomeName> homes = names_in<HomeName>(store_);
@@ -27,9 +36,10 @@ void Originals::arrive(uint64_t serial) {
       homes, [&](const HomeName& home) { return home.path == newest.path && home.file == newest.file; });
   if (own == homes.end()) put_object(store_, spelled(newest), own_path);
   std::vector<std::string> paths;
+  bool is_first_here = true;
   for (auto home = homes.begin(); home != own; ++home) {
     if (home->path == newest.path) {
-      store_.remove({spelled(*home)});
+      if (!std::exchange(is_first_here, false)) store_.remove({spelled(*home)});
     } else {
       unrecorded(
           "verify reports it", [&] { paths.push_back(get_object(store_, spelled(*home))); }, Errc::corrupt);
@@ -41,19 +51,23 @@ void Originals::arrive(uint64_t serial) {
 
 std::optional<OriginalName> Originals::look_at(const std::string& path, replica::Tap& tap) const {
   std::vector<Status> statuses;
-  uint64_t id = 0;
+  std::optional<FileHeader> header;
   unrecorded("what cannot be seen is taken to be gone", [&] {
     const platform::Path other = platform::resolve_path(path);
     const platform::FileIdentity own = own_.status().identity;
     if (platform::identity_at(other).value_or(own) == own) return;
     statuses = read_statuses(other);
-    id = id_of_database_at(other);
+    header = header_at(other);
   });
   const auto status = std::ranges::find(statuses, store_.full_name(), &Status::place);
   if (status == statuses.end() || status->last_digest == 0) return std::nullopt;
-  if (id != 0 && id != status->database_id) return std::nullopt;  // a deleted database has left it
+  if (header && header->identity.database_id != status->database_id)
+    return std::nullopt;  // a deleted database has left it
   const Region& region = handle_.log().region();
-  if (node_settings(region).is_member() && status->database_id == region.header().database_id)
+  const bool are_members =
+      node_settings(region).is_member() && (!header || (header->winner().features & member_feature) != 0);
+  if (are_members && status->database_id == region.header().database_id &&
+      !(has_another_key_ && has_another_key_(path)))
     return std::nullopt;  // the hosts of a cluster succeed each other by its own rules
   const Point last = status->figures.last;
   const bool is_held = tap.holds({last.number, status->last_digest}) == replica::Holds::yes;

@@ -12,6 +12,7 @@
 #include "formats/bytes.h"
 #include "formats/points.h"
 #include "formats/times.h"
+#include "host/state_directory.h"
 #include "terminal.h"
 
 namespace wharf::cluster {
@@ -141,7 +142,8 @@ void take_base(const Given& given) {
   Archiver({.database = given.database,
             .store = given.store,
             .base_pace = {.on_progress = bar.callback()},
-            .log = tell})
+            .log = tell,
+            .has_another_key = std::bind_front(cluster::have_other_keys, given.database)})
       .take_base_now();
 }
 

@@ -233,6 +233,7 @@ void add_relay_options(CLI::App& app) {
     archiving.base_pace.bytes_per_second = options.engine.copy_bytes_per_second;
     archiving.log = log_line;
     archiving.find_yield = std::bind_front(find_yield, options.database);
+    archiving.has_another_key = std::bind_front(have_other_keys, options.database);
     cli::catch_signals();
     if (key->empty()) {
       archive::Archiver archiver(archiving);

@@ -5,8 +5,11 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
+
 #include "files/quorum_file.h"
 #include "host/old_notes.h"
+#include "net/tls.h"
 #include "platform/output.h"
 
 namespace wharf::cluster {
@@ -73,6 +76,18 @@ void StateDirectory::claim_name(const Name& name, const std::string& address,
     record.key_file = key_file.empty() ? key_file : fs::absolute(key_file).string();
   });
   remove_old_notes(directory_);
+}
+
+bool have_other_keys(const std::filesystem::path& database, const std::filesystem::path& other) try {
+  const auto keys_of = [](const std::filesystem::path& path) {
+    const std::string file = StateDirectory(path).record().get().key_file;
+    std::error_code absent;
+    return std::filesystem::is_regular_file(file, absent) ? read_key_file(file) : Keys();
+  };
+  const Keys own = keys_of(database), others = keys_of(other);
+  return !own.empty() && !others.empty() && std::ranges::find_first_of(own, others) == own.end();
+} catch (const std::runtime_error&) {
+  return false;
 }
 
 }  // namespace wharf::cluster

@@ -36,4 +36,7 @@ class StateDirectory {
   bool is_new_ = false;
 };
 
+// Whether the relays of those two databases share no key, and so are of two clusters. False if this user cannot tell.
+bool have_other_keys(const std::filesystem::path& database, const std::filesystem::path& other);
+
 }  // namespace wharf::cluster

@@ -11,6 +11,21 @@ class ClusterArchive : public Archive {
  protected:
   ClusterArchive() { path_ = a_.path(); }
 
+  // It leaves them stopped.
+  void archive_both() {
+    // As they call themselves, or the primary would make a commit of its own to list them by these.
+    const std::string join = "127.0.0.1:" + cluster::Address(a_.address()).port +
+                             ",127.0.0.1:" + cluster::Address(b_.address()).port;
+    for (Site* host : {&a_, &b_}) {
+      host->relay_options = {"--join", join, "--archive", place_, "--archive-every", "20ms"};
+      host->start();
+    }
+    workload_.await_newest(b_);
+    await_archived();
+    a_.stop();
+    b_.stop();
+  }
+
   std::string key_ = directory_.file("key");
   Site a_{"a", key_};
   Site b_{"b", key_};
@@ -65,17 +80,7 @@ TEST_F(ClusterArchive, HasTheGapThatANewStandbyLeftFilledByAHostThatKeptThoseCom
 TEST_F(ClusterArchive, TakesTheLatestCommitFromThePrimaryThatAnOldOneGaveWayTo) {
   write(5);
   a_.expect_command({"init", "--lagging", "--key-out", key_}, 0, "is a primary now");
-  // As they call themselves, or the primary would make a commit of its own to list them by these.
-  const std::string join = "127.0.0.1:" + cluster::Address(a_.address()).port +
-                           ",127.0.0.1:" + cluster::Address(b_.address()).port;
-  for (Site* host : {&a_, &b_}) {
-    host->relay_options = {"--join", join, "--archive", place_, "--archive-every", "20ms"};
-    host->start();
-  }
-  workload_.await_newest(b_);
-  await_archived();
-  a_.stop();
-  b_.stop();
+  archive_both();
   keep_lease(database());
   const State given_up = write();
   Database program = a_.open();  // so that host has no cause to doubt its place
@@ -100,6 +105,54 @@ TEST_F(ClusterArchive, TakesTheLatestCommitFromThePrimaryThatAnOldOneGaveWayTo) 
   expect_command({"archive", "prune", place_, "--keep", "0s"}, 0, "2 histories");
   expect_restores(given_up.point, given_up);
   expect_restores("latest", newest);
+}
+
+TEST_F(ClusterArchive, TakesNoReplacedPrimaryForItsSuccessorsSuccessor) {
+  write(5);
+  a_.expect_command({"init", "--lagging", "--key-out", key_}, 0, "is a primary now");
+  archive_both();
+  keep_lease(database());
+  Database program = a_.open();  // so that host has no cause to doubt its place
+  database_.reset();
+  path_ = b_.path();
+  (void)database();
+  b_.expect_command({"promote", "--accept-loss"}, 0, "is the primary now");
+  keep_lease(database());
+  const State newest = write();
+  take_base();
+
+  database_.reset();
+  path_ = a_.path();
+  keep_lease(database());
+  write();
+  take_base();
+  expect_command(restoring("latest"), 2, newest.point);
+  expect_command({"archive", "prune", place_, "--keep", "0s"}, 0, "2 histories");
+  expect_restores(newest.point, newest);
+}
+
+TEST_F(ClusterArchive, TellsAnotherClusterOnItsMachineByTheKey) {
+  Site other("other", directory_.file("other key"));
+  write(5);
+  database_.reset();
+  fs::copy(a_.path(), other.path());
+  a_.expect_command({"init", "--lagging", "--key-out", key_}, 0, "is a primary now");
+  archive_both();
+  pass_roll_call(database());
+  keep_lease(database());
+  const State last = write();
+  take_base();
+
+  database_.reset();
+  path_ = other.path();
+  other.expect_command({"init", "--lagging", "--key-out", directory_.file("other key")}, 0,
+                       "is a primary now");
+  other.start();
+  write();
+  take_base();
+  write();
+  take_base();
+  expect_command(restoring("latest"), 2, last.point);
 }
 
 TEST_F(ClusterArchive, ThatIsAnotherDatabasesStopsNoRelay) {

@@ -6,7 +6,9 @@
 
 #include "api/state.h"
 #include "archive/log_streamer.h"
+#include "files/archive_status.h"
 #include "fixture.h"
+#include "support/roll_call.h"
 #include "wharf/operations.h"
 
 namespace wharf::archive::test {
@@ -294,6 +296,60 @@ TEST_F(Copies, OneDoesNotTakeOverBesideAClustersHost) {
   write();
   take_base();
   expect_command(restoring("latest"), 2, "is ambiguous");
+}
+
+class Staging : public Copies {
+ protected:
+  void expect_no_takeover(const State& last) {
+    use(staging_);
+    for (int round = 0; round < 2; ++round) {
+      write();
+      take_base();
+    }
+    expect_command(restoring("latest"), 2, last.point);
+    expect_command({"archive", "prune", place_, "--keep", "0s"}, 0, "histories");
+    expect_restores(last.point, last);
+  }
+  State write_and_archive() {
+    const State last = write();
+    take_base();
+    return last;
+  }
+
+  const std::string live_ = path_, staging_ = directory_.file("staging/port.db");
+};
+
+TEST_F(Staging, DoesNotTakeOverFromAnOriginalWhoseStatusLags) {
+  write_and_archive();
+  copy("live", "staging");
+  write_and_archive();
+  const Status old = read_statuses(live_).at(0);
+  const State last = write_and_archive();
+  StatusFile(Database::State::engine_behind(database()).handle().files().main()).write(old);
+  expect_no_takeover(last);
+}
+
+TEST_F(Staging, DoesNotTakeOverFromAnOriginalThatWasRestoredInPlace) {
+  const State first = write_and_archive();
+  copy("live", "staging");
+  use(staging_);
+  take_base();
+  use(live_);
+  expect_command({"restore", live_, "--replace", "--archive", place_, "--until", first.point}, 0);
+  write_and_archive();
+  expect_no_takeover(write_and_archive());
+}
+
+TEST_F(Staging, DoesNotTakeOverAsAClusterOfItsOwn) {
+  write_and_archive();
+  copy("live", "staging");
+  const State last = write_and_archive();
+  expect_command({"cluster", "init", staging_, "--lagging", "--key-out", directory_.file("key")}, 0);
+  use(staging_);
+  pass_roll_call(database());
+  write_and_archive();
+  write_and_archive();
+  expect_command(restoring("latest"), 2, last.point);
 }
 
 TEST_F(Copies, OneThatWasRestoredElsewhereTakesOverAnArchiveOfBasesAlone) {
