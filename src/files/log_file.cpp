@@ -37,20 +37,25 @@ uint64_t first_vouching_byte_for(const File& main) {
   return vouching_bytes.offset + main.status().identity.digest() % ranges * vouching_bytes_per_main;
 }
 
-bool is_blank(const File& file) {
+// False too if any piece cannot be read, so that such a file is left as it is and stops nothing.
+bool all_pieces_are(const File& file, const auto& is_right) {
   std::vector<char> bytes(std::min<uint64_t>(file.status().size, 64 << 10));
-  for (uint64_t offset = 0; const size_t size = file.read(offset, bytes); offset += size) {
-    if (!all_zeros(std::span(bytes).first(size))) return false;
+  for (size_t offset = 0, size = 0;; offset += size) {
+    if (caught([&] { size = file.read(offset, bytes); }, Errc::io)) return false;
+    if (size == 0) return true;
+    if (!is_right(offset, ByteSpan(bytes).first(size))) return false;
   }
-  return true;
+}
+
+bool is_blank(const File& file) {
+  return all_pieces_are(file, [](uint64_t /*offset*/, ByteSpan piece) { return all_zeros(piece); });
 }
 
 bool is_start_of(const File& part, const File& whole) {
-  std::string ours(64 << 10, '\0'), theirs = ours;
-  for (uint64_t offset = 0; const size_t size = part.read(offset, ours); offset += size) {
-    if (whole.read(offset, theirs) < size || ours.compare(0, size, theirs, 0, size) != 0) return false;
-  }
-  return true;
+  return all_pieces_are(part, [&](uint64_t offset, ByteSpan piece) {
+    std::vector<char> theirs(piece.size());
+    return whole.read(offset, theirs) == piece.size() && std::ranges::equal(piece, theirs);
+  });
 }
 
 void empty_log(const File& log) {

@@ -395,6 +395,19 @@ TEST_F(LogDamage, CommitsGetPastABadSectorAheadOfTheLog) {
   EXPECT_EQ(contents_of(database.snapshot())["t"].size(), rows_.size() + 1);
 }
 
+// As a session leaves it that is killed while it writes the log's first zeros.
+TEST_F(LogDamage, ABadSectorInABlankLogThatIsNotNeededStopsNoOpen) {
+  put_rows(open(), "t", rows_);
+  for (const uint64_t offset : {uint64_t{0}, uint64_t{3} * BadSector::bytes, uint64_t{segment_bytes}}) {
+    SCOPED_TRACE(offset);
+    write_file(log_path_, std::string(uint64_t{2} * segment_bytes, '\0'));
+    const BadSector bad(log_path_, offset);
+    put_rows(open(), "t", {{"last", key_of(offset)}});
+    EXPECT_EQ(contents_of(path_)["t"]["last"], key_of(offset));
+    EXPECT_TRUE(fs::exists(log_path_));  // since nothing shows that it holds no commit
+  }
+}
+
 // After a hundred flushes the header's note goes through a mapping.
 TEST_F(LogDamage, ToTheLastFlushIsRefusedAtOnceWithoutTheNote) {
   for (const uint64_t flushes : {1, 100}) {
