@@ -109,6 +109,9 @@ A share can rename, link and unlink, but not exchange. Only a rename takes a nam
 Every other order of calls has an instant at which the name is free. A kill then leaves no backup under it, and an open creates an empty database in place of a restored one. So one must choose between a race with `mv` and any kill, and Wharf promises to outlast a kill.
 A share with no links cannot even take a free name safely.
 
+A tester, which is a model, showed that this is a choice and no proof. An open could refuse to create a database while the old file lies under a name for setting aside. A kill would then cost a stop until someone renames that file, and no data.
+That was not built, since every backup job that is killed in that instant would leave no backup under its name, to spare only a file that is moved onto that name in the same instant.
+
 ## Archives
 
 ### A copy archives to its original's place, and cannot see the original
@@ -116,6 +119,7 @@ A share with no links cannot even take a free name safely.
 In one run a service's host is destroyed. A new host restores the database, commits and archives, and a plain restore must then give those rows, as it must for a service that restores itself at each start.
 In the other the first host lives, but its archiver is stopped, and the second host is a copy for tests with the same settings. The second host makes the same calls and gets the same answers in both, so the archive has the same bytes.
 Its path, its time and its commits cannot help, since a successor may have any. To refuse until an operator speaks would refuse every recovery.
+A tester, which is a model, noted that this proves nothing about pruning, which could keep each replaced host's last history until an operator gives it up. That needs a new command, and would keep erased rows past their period after every recovery, so it was not built.
 
 An original that only releases before 0.9 have archived is as unseen on its own host, since the archive has no path of it, and a copy could find it only by searching every file system.
 

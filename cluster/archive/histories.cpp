@@ -20,7 +20,6 @@ struct Stretch {
   Point first;
   uint64_t first_serial;
   Source source{};
-  uint64_t reign = 0;  // the epoch of the cluster in which its last commit was made, if that is known
   std::optional<Lineage> lineage{};  // of its newest base, once that has been read
 };
 
@@ -138,9 +137,6 @@ bool was_restored_beside(const Stretch& later, const Stretch& earlier) {
 
 bool takes_place_of(Catalog& catalog, Stretch& later, const Stretch& earlier, std::span<const Stretch> all,
                     Evidence needed) {
-  // A primary that was replaced may go on for a while, and its clock may be ahead.
-  if (later.reign != 0 && later.reign < earlier.reign && later.source.name.id == earlier.source.name.id)
-    return false;
   const bool follows_gap = later.first.number > earlier.end.commit.number;
   // An epoch has one line of commits, but a database may have been taken back along it.
   if (follows_gap && later.first.epoch == earlier.end.tag && !was_in_use_after(catalog, earlier, later.end))
@@ -158,18 +154,48 @@ bool has_tag(const Stretch& stretch, uint64_t tag) {
          });
 }
 
-// A replaced primary that returns archives before it hears of its successor, and so seems to be in use.
-void drop_those_that_yielded(Store& store, std::span<const ReignName> reigns,
-                             std::vector<Stretch>& stretches) {
-  const std::vector<YieldName> yields = names_in<YieldName>(store);
-  if (yields.empty()) return;
-  std::set<CommitId> yielded;
-  for (const ReignName& reign : reigns) {
-    if (std::ranges::none_of(stretches, [&](const Stretch& each) { return has_tag(each, reign.tag); }))
-      continue;
-    for (const YieldName& yield : yields) {
-      if (yield.epoch == reign.epoch) yielded.insert(yield.last);
+// The epochs of a cluster whose operator names the primary. Their numbers come from clocks, so only descent orders two of them.
+class Reigns {
+ public:
+  explicit Reigns(Catalog& catalog) : catalog_(catalog), reigns_(names_in<ReignName>(catalog.store())) {}
+
+  // Whether it ends in another reign than `other` does, and has a commit of that one.
+  bool has_replaced(Stretch& stretch, const Stretch& other) const {
+    const uint64_t own = epoch_of(stretch), others = epoch_of(other);
+    return own != 0 && own != others && has_commit_of(stretch, others);
+  }
+  bool has_commit_of(Stretch& stretch, uint64_t epoch) const {
+    return std::ranges::any_of(reigns_, [&](const ReignName& reign) {
+      return reign.epoch == epoch && (has_tag(stretch, reign.tag) ||
+                                      descends_from(catalog_, stretch, {reign.tag, 0}, Evidence::proof));
+    });
+  }
+
+ private:
+  uint64_t epoch_of(const Stretch& stretch) const {
+    uint64_t epoch = 0;
+    for (const ReignName& reign : reigns_) {
+      if (reign.tag == stretch.end.tag) epoch = std::max(epoch, reign.epoch);
     }
+    return epoch;
+  }
+
+  Catalog& catalog_;
+  std::vector<ReignName> reigns_;
+};
+
+// A replaced primary that returns archives before it hears of its successor, and so seems to be in use. But a primary also
+// steps down for one that only may have replaced it.
+void drop_those_that_yielded(Store& store, const Reigns& reigns, std::vector<Stretch>& stretches) {
+  std::set<CommitId> yielded;
+  for (const YieldName& yield : names_in<YieldName>(store)) {
+    const auto own =
+        std::ranges::find(stretches, yield.last, [](const Stretch& each) { return each.end.commit; });
+    const auto is_successor = [&](Stretch& each) {
+      return reigns.has_commit_of(each, yield.epoch) && reigns.has_replaced(each, *own);
+    };
+    if (own != stretches.end() && std::any_of(stretches.begin(), stretches.end(), is_successor))
+      yielded.insert(yield.last);
   }
   std::erase_if(stretches, [&](const Stretch& each) { return yielded.contains(each.end.commit); });
 }
@@ -179,21 +205,23 @@ std::vector<End> unreplaced_among(Catalog& catalog, const std::vector<End>& ends
   std::vector<Stretch> stretches;
   stretches.reserve(ends.size());
   for (const End& end : ends) stretches.push_back(stretch_to(catalog, end));
-  const std::vector<ReignName> reigns = names_in<ReignName>(catalog.store());
-  for (Stretch& stretch : stretches) {
-    for (const ReignName& reign : reigns) {
-      if (reign.tag == stretch.end.tag) stretch.reign = std::max(stretch.reign, reign.epoch);
-    }
-  }
+  const Reigns reigns(catalog);
   if (needed == Evidence::likelihood) drop_those_that_yielded(catalog.store(), reigns, stretches);
   if (const std::vector<DatabaseName> databases = names_in<DatabaseName>(catalog.store());
       databases.size() > 1) {
     for (Stretch& stretch : stretches) stretch.source = source_of(catalog.store(), stretch.path, databases);
   }
   std::vector<End> latest;
-  for (const Stretch& stretch : stretches) {
+  for (Stretch& stretch : stretches) {
+    // A primary that was replaced may go on for a while, and its clock may be ahead. It has returned for good only if all
+    // that the archive has of it came later.
+    const auto was_replaced = [&](const Stretch& other) {
+      return other.first_serial <= stretch.end.serial && other.source.name.id == stretch.source.name.id &&
+             reigns.has_replaced(stretch, other);
+    };
     const auto replaces_it = [&](Stretch& other) {
-      return &other != &stretch && takes_place_of(catalog, other, stretch, stretches, needed);
+      return &other != &stretch && takes_place_of(catalog, other, stretch, stretches, needed) &&
+             !was_replaced(other);
     };
     if (std::none_of(stretches.rbegin(), stretches.rend(), replaces_it)) latest.push_back(stretch.end);
   }

@@ -6,6 +6,12 @@
 
 **Cause.** Which history came later was decided by two hosts' dates. A primary that was cut off, and went on for longer than its successor, did the same with right clocks.
 
-**Fix.** The notes of reigns already order the two. A history of an earlier reign never takes the place of one of a later reign, so the restore asks for a point.
+A second find had the same cause. After two forced promotions, the true primary stepped down for a dead one whose clock had given it a higher epoch, and its note of that made restores pass over its history.
+
+**Fix.** Only descent orders two reigns: one has replaced another if its history has a commit of that one. A yield counts only for such a successor, and the replaced history does not take that one's place. So the restore asks for a point.
+
+**A wrong first fix** compared the reigns' numbers. But those come from clocks too, and it would have kept a dead history among the latest for good.
+
+**Left.** Of two primaries that were both promoted from one history, neither has replaced the other, so their dates still decide. A wrong one matters only if the earlier archives after the later one's last round.
 
 **Test.** `ClusterArchive.TakesNoReplacedPrimaryForItsSuccessorsSuccessor`.

@@ -6,4 +6,4 @@
 
 **Fix.** The age is now how far the archive's head has gone since, which is by the same clock.
 
-**Test.** `Archive.OfAStandbyTakesOneBaseThoughItsDateIsNotThePrimarys`.
+**Test.** `StandbysArchive.TakesNoBaseForItsOwnDate`.

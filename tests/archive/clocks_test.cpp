@@ -662,27 +662,48 @@ TEST_F(FeedUnderSetClock, GivesNoWrongPointUnderRandomClocks) {
   }
 }
 
-// The relays' own clocks are right, so only the commits show the step.
-TEST_F(Archive, OfAStandbyKnowsOfAStepOfItsPrimarysClock) {
-  const ScopeExit put_right([]() noexcept { date_shift = 0; });
-  Site primary("a", directory_.file("key")), standby("b", directory_.file("key"));
-  path_ = primary.path();
-  write();
-  primary.expect_command({"init", "--lagging", "--key-out", directory_.file("key")}, 0, "is a primary now");
-  standby.relay_options = {"--join", primary.address(), "--archive", place_, "--archive-every", "20ms"};
-  primary.start();
-  standby.start();
-  standby.await_log("took a base");
+// The relays' own clocks are right, so only the commits show another.
+class StandbysArchive : public Archive {
+ protected:
+  StandbysArchive() {
+    path_ = primary_.path();
+    write();
+    primary_.expect_command({"init", "--lagging", "--key-out", directory_.file("key")}, 0,
+                            "is a primary now");
+    standby_.relay_options = {"--join", primary_.address(), "--archive", place_, "--archive-every", "20ms"};
+    primary_.start();
+    standby_.start();
+    standby_.await_log("took a base");
+  }
+  ~StandbysArchive() override { date_shift = 0; }
+
+  void write_and_await() {
+    const State last = write();
+    await("the last commit", [&] {
+      return run({WHARF_COMMAND, "restore", restored_, "--replace", "--archive", place_, "--until",
+                  last.point})
+                 .status == 0;
+    });
+  }
+
+  Site primary_{"a", directory_.file("key")}, standby_{"b", directory_.file("key")};
+};
+
+TEST_F(StandbysArchive, KnowsOfAStepOfItsPrimarysClock) {
   const State wanted = write();
   std::this_thread::sleep_for(clock_step_min * 1ms);  // uptimes under two settings compare no more exactly
   date_shift = -hour;
   workload_.write(database());
   date_shift = 0;
-  const State last = write();
-  await("the last commit", [&] {
-    return run({WHARF_COMMAND, "restore", restored_, "--archive", place_, "--until", last.point}).status == 0;
-  });
+  write_and_await();
   expect_command(restoring(wanted.time), 2, " " + wanted.point + " of ");
+}
+
+// The step itself makes one more due.
+TEST_F(StandbysArchive, TakesNoBaseForItsOwnDate) {
+  date_shift = -2 * day;
+  for (int round = 0; round < 8; ++round) write_and_await();
+  EXPECT_LE(files_in("base").size(), 2U);
 }
 
 // Each boot has one commit under a right clock. A time is the true one, or one that the clock showed just before a commit.

@@ -1,5 +1,7 @@
 // An archive that a cluster's hosts keep.
 #include "api/state.h"
+#include "archive/catalog.h"
+#include "files/archive_status.h"
 #include "fixture.h"
 #include "net/sockets.h"
 #include "support/roll_call.h"
@@ -126,6 +128,12 @@ TEST_F(ClusterArchive, TakesNoReplacedPrimaryForItsSuccessorsSuccessor) {
   keep_lease(database());
   write();
   take_base();
+  expect_command(restoring("latest"), 2, newest.point);
+  // As if the successor had stepped down for a primary whose clock had given it a higher epoch.
+  const std::unique_ptr<Store> store = open_store({place_});
+  const Status status = read_statuses(b_.path()).at(0);
+  for (const ReignName& reign : names_in<ReignName>(*store))
+    put_object(*store, spelled(YieldName{reign.epoch, {status.figures.last.number, status.last_digest}}), {});
   expect_command(restoring("latest"), 2, newest.point);
   expect_command({"archive", "prune", place_, "--keep", "0s"}, 0, "2 histories");
   expect_restores(newest.point, newest);
