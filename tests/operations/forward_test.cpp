@@ -663,6 +663,41 @@ TEST_F(Forwarding, OneWhoIsPausedWhileItWaitsForTheGateDoesNotKeepIt) {
   EXPECT_EQ(get(standby()), "11");
 }
 
+TEST_F(Forwarding, ManyWhoArePausedWhileTheyWaitForTheGateGetOneTurnAmongThem) {
+  constexpr int count = 6;
+  struct Steps {
+    std::atomic<int> posts = 0, grants = 0, evictions = 0;
+    std::atomic<bool> may_go_on = false;
+  };
+  const auto steps = std::make_shared<Steps>();
+  Transaction first = primary().begin_exclusive();
+  instrumented::on_step([steps, &region = handle_of(standby()).log().region()](std::string_view step) {
+    if (step == "forward.locked") ++steps->grants;
+    if (step == "forward.taken") ++steps->posts;
+    if (step == "forward.evicts_lock") ++steps->evictions;
+    if (step != "forward.posted") return;
+    txn::forward::Outbox(region).tell_relay();  // as it would next
+    steps->may_go_on.wait(false);
+  });
+  std::vector<std::jthread> waiters(count);
+  for (std::jthread& waiter : waiters) {
+    waiter = std::jthread([&] {
+      Transaction turn = standby().begin_exclusive();
+      increment(turn);
+      turn.commit();
+    });
+  }
+  EXPECT_TRUE(eventually([&] { return steps->posts == count; }));
+  first.rollback();
+  EXPECT_TRUE(eventually([&] { return steps->evictions == count; }));
+  EXPECT_EQ(steps->grants, 1);
+  steps->may_go_on = true;
+  steps->may_go_on.notify_all();
+  waiters.clear();
+  instrumented::on_step(nullptr);
+  EXPECT_EQ(get(standby()), std::to_string(count));
+}
+
 TEST_F(Forwarding, AnExclusiveTransactionThatHasLostTheGateCommitsNothing) {
   Transaction holder = standby().begin_exclusive();
   increment(holder);

@@ -45,6 +45,7 @@ struct Courier::Parts {
   void hand_over();
   void hand_over(const Answer& answer);
   void wake_all();
+  void ask_who_is_awake();
   void take_posts(std::vector<std::string>& messages, size_t bytes_max);
   void watch_locks(std::vector<std::string>& messages);
   void note_trip(platform::Nanos began_at);
@@ -72,6 +73,14 @@ void Courier::Parts::wake_all() {
   }
 }
 
+// Those who are have answered by the time that this hold can lapse.
+void Courier::Parts::ask_who_is_awake() {
+  for (const AskedLock& lock : locks) {
+    Counter& looked_for = outbox->cell(lock.slot).looked_for;
+    if (looked_for.get() == lock.request) looked_for.set(~lock.request);
+  }
+}
+
 void Courier::Parts::hand_over(const Answer& answer) {
   const Verdict& verdict = answer.verdict;
   if (outbox->posting(verdict.slot).number != verdict.request) return;  // its worker has given up
@@ -80,8 +89,9 @@ void Courier::Parts::hand_over(const Answer& answer) {
                         verdict.outcome == Outcome::failed ? sizeof answer : offsetof(Answer, text));
   cell.answered.store(verdict.request);
   reached("forward.answered");
-  for (AskedLock& lock : locks) {
-    if (lock.request == verdict.request) lock.granted_at = platform::now();
+  if (const auto lock = std::ranges::find(locks, verdict.request, &AskedLock::request); lock != locks.end()) {
+    lock->granted_at = platform::now();
+    ask_who_is_awake();
   }
   verdict.committed != 0 ? winners.push_back({verdict.commit, verdict.slot}) : Bell(cell.bell).ring();
 }
@@ -146,13 +156,19 @@ void Courier::Parts::watch_locks(std::vector<std::string>& messages) {
   const platform::Nanos now = platform::now();
   const bool probes = now >= next_probe;
   if (probes) next_probe = now + liveness_interval;
+  const auto has_lapsed = [&](const AskedLock& lock) {
+    return lock.granted_at != 0 && now - lock.granted_at > ExclusiveGate::tentative_hold_max &&
+           outbox->cell(lock.slot).lock.load() == lock.request * 2 + 1;
+  };
+  // All who have slept through a lapse go with it, or each would have its own. They ask again if they wake.
+  const bool drops_sleepers = std::ranges::any_of(locks, has_lapsed);
   std::erase_if(locks, [&](const AskedLock& lock) {
     Cell& cell = outbox->cell(lock.slot);
     const uint64_t word = cell.lock.load();
     if (word / 2 == lock.request) {
-      const bool has_lapsed =
-          word % 2 == 1 && lock.granted_at != 0 && now - lock.granted_at > ExclusiveGate::tentative_hold_max;
-      const bool is_over = has_lapsed || (probes && !region.alive(cell.owner.get()));
+      const bool sleeps = drops_sleepers && lock.granted_at == 0 && cell.looked_for.get() == ~lock.request;
+      const bool is_over =
+          (word % 2 == 1 && (sleeps || has_lapsed(lock))) || (probes && !region.alive(cell.owner.get()));
       if (!is_over || !cell.lock.compare_exchange(word, 0)) return false;
       reached("forward.evicts_lock");
     }

@@ -60,12 +60,14 @@ struct Cell {
   std::array<Counter, KeyFilter::words> written;
 
   // The owner sets this to its Lock's number, times two, plus one while that is tentative, and clears it to give the gate up.
-  // The relay clears it too: after the owner's death, or when a tentative hold has lasted too long.
+  // The relay clears it too: after the owner's death, when a tentative hold has lasted too long, or to withdraw a sleeper's request.
   Atomic<uint64_t> lock;
   // Anyone raises this to a request that nobody waits for, once OutboxState::doubts counts it.
   Atomic<uint64_t> orphaned;
   // Anyone sets this to a request whose reads did not hold in its chain, and later chains leave that out. It is only a hint.
   Counter outdated;
+  // While it waits for the gate, the owner keeps setting this to its Lock's number. The relay inverts that, to see who is awake.
+  Counter looked_for;
 
   // The relay writes the first before it takes a message, and the second before the third, which names the request.
   alignas(64) Atomic<uint64_t> channel;

@@ -260,6 +260,7 @@ void lock(Workspace& workspace, bool is_tentative, const Deadline& deadline) {
     Post post(workspace, deadline);
     const auto ask = [&](uint64_t number) {
       post.cell().lock.store(number * 2 + 1);
+      post.cell().looked_for.set(number);
       return true;
     };
     workspace.forwarding().lock = &post.cell().lock;
@@ -267,7 +268,10 @@ void lock(Workspace& workspace, bool is_tentative, const Deadline& deadline) {
     if (!post.await_taken()) continue;
     const ScopeExit finish([&]() noexcept { post.finish(); });  // it commits nothing
     std::optional<Answer> answer;
-    post.await([&] { return (answer = post.answer()) || !post.has_link(); });
+    post.await([&] {
+      post.cell().looked_for.set(post.number());
+      return (answer = post.answer()) || !post.has_link() || post.cell().lock.load() == 0;
+    });
     const bool was_granted = answer && answer->verdict.outcome == Outcome::done;
     if (was_granted && (is_tentative || workspace.confirm_exclusive())) return;
     if (!answer || was_granted) {
