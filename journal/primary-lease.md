@@ -36,7 +36,7 @@ Release 0.9.1 counted every turn of the relay's loop, [even one that answered no
 | The candidate begins its wait again when a handshake shows the cluster's key | Written, and taken back. A relay of another database with the same key would put the promotion off for ever |
 
 The cost is that a flood can end a lease: more than 64 connections that have not greeted and a new one in every half second, or more than 16 in every turn, for 4 s. The primary then takes its roll call.
-The rule still counts on a candidate's handshake crossing the network within a second. A call that the network loses, or the kernel because 4,096 others wait, is a case of a host that is cut off. So is a candidate with the wrong key.
+The rule still counts on a candidate's handshake crossing the network within a second. A call that the network loses, or the kernel because 4,096 others wait, is a case of a host that is cut off. A candidate with the wrong key [is refused](bugs/promoted-beside-a-primary-with-another-key.md).
 
 ## The checks
 

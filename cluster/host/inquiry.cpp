@@ -63,9 +63,12 @@ std::optional<Greeting> greet(const RelayOptions& options, const std::string& ad
       if (purpose != Purpose::replace) end = std::min(end, steady_now() + greeting_wait_max);
       // Commits wait meanwhile, and most hosts of a new cluster are not up yet.
       if (purpose == Purpose::found_quorum) end = std::min(end, steady_now() + options.settings.heartbeat);
-      if (failure.starts_with(lacks_the_key) && ++wrong_keys >= tls.keys.size() &&
-          purpose == Purpose::find_twin)
-        throw Refused(failure.insert(0, address + ": "));
+      if (failure.starts_with(lacks_the_key) && ++wrong_keys >= tls.keys.size()) {
+        if (purpose == Purpose::find_twin) throw Refused(failure.insert(0, address + ": "));
+        if (promotes)
+          throw Refused("a relay with another key is still there, at " + address +
+                        ", and may be the primary; give both hosts the cluster's key, or stop that relay");
+      }
       connection.reset();  // the name may stand for another place too
     }
   }
@@ -107,6 +110,8 @@ std::map<std::string, Greeting> greet_before_promotion(RelayOptions options,
   std::map<std::string, Greeting> greetings;
   for (auto& [address, answer] : answers) {
     while (answer.wait_for(Time()) != std::future_status::ready) meanwhile();
+  }
+  for (auto& [address, answer] : answers) {
     if (const std::optional<Greeting> theirs = answer.get()) greetings[address] = *theirs;
   }
   return greetings;

@@ -109,14 +109,26 @@ void Site::kill() {
   relay_.reset();
 }
 
-void Site::promote_while_cut_off() {
+// Another key keeps callers out, and the module keeps the relay in.
+void Site::start_cut_off(const std::string& etcd_url) {
   const std::string key_file = std::exchange(key_file_, directory_.file("another key"));
-  create_key_file(key_file_);
-  start();
+  if (!std::filesystem::exists(key_file_)) create_key_file(key_file_);
+  relay_.emplace([&] {
+    const char* const options = std::getenv("ASAN_OPTIONS");
+    setenv("ASAN_OPTIONS",
+           (std::string(options == nullptr ? "" : options) + ":verify_asan_link_order=0").c_str(), 1);
+    setenv("LD_PRELOAD", CUT_LINKS, 1);
+    setenv("WHARF_REACHABLE_PORT", etcd_url.substr(etcd_url.rfind(':') + 1).c_str(), 1);
+    execute_into(directory_.file("log"), relay_words());
+  });
+  key_file_ = key_file;
+}
+
+void Site::promote_while_cut_off() {
+  start_cut_off();
   await_status(1, "relay     " + name_ + " at");
   expect_command({"promote", "--accept-loss"}, 0, "is the primary now");
   stop();
-  key_file_ = key_file;
 }
 
 void Site::signal(int number) const {

@@ -42,7 +42,8 @@ class Site {
   void use_key(std::string file) { key_file_ = std::move(file); }
   Finished run_relay() const;  // one that is expected to end
   void start();
-  void stop();  // as a service manager does
+  void start_cut_off(const std::string& etcd_url = {});  // from all but that
+  void stop();                                           // as a service manager does
   void kill();
   // A forced promotion, by a relay that reaches no other host, and is stopped again afterwards.
   void promote_while_cut_off();

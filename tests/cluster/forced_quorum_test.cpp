@@ -59,12 +59,9 @@ class LostEtcd : public ThreeHosts {
   static std::string id_of(const Site& host) { return glance_at(host.path()).database; }
   static Words tables_of(const Site& host) { return host.open().snapshot().table_names(); }
 
-  // With another key it reaches nobody.
   void restart_c_cut_off() {
     c_.stop();
-    create_key_file(directory_.file("other-key"));
-    c_.use_key(directory_.file("other-key"));
-    c_.start();
+    c_.start_cut_off(etcd_.options().endpoints.front());
     c_.await_status(1, "etcd has not listed this host");
   }
 
@@ -110,7 +107,6 @@ TEST_F(LostEtcd, AHostThatIsCutOffForksAndTheTwoAreNeverMixed) {
   EXPECT_EQ(tables_of(c_), Words{"first"});
 
   c_.stop();
-  c_.use_key(key_);
   c_.start();
   for (Site* host : {&a_, &b_}) host->await_status(1, "parted");
   a_.stop();

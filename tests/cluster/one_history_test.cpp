@@ -624,9 +624,7 @@ TEST_F(OneHistory, PromoteIsRefusedWhileTheWinnersWaitForAPreferredHost) {
   start_all("voters    a, b, c");
   Etcd etcd(etcd_.value().options(), glance_at(a_.path()).database);
   c_.stop();
-  create_key_file(directory_.file("other-key"));
-  c_.use_key(directory_.file("other-key"));  // which cuts it off
-  c_.start();
+  c_.start_cut_off(etcd_.value().options().endpoints.front());
   c_.await_status(1, "must reach etcd and another member");
   etcd.update([](Record& record) { record.switch_to("c"); });
   EXPECT_THAT(run({WHARF_COMMAND, "cluster", "promote", c_.path(), "--accept-loss"}).output,

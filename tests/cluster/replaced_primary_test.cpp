@@ -387,6 +387,18 @@ TEST_F(Promotion, IsRefusedByARelayThatWaitsForASilentBucketBeforeItStops) {
   b_.expect_command({"promote", "--accept-loss"}, 2, "run `wharf cluster demote` on");
 }
 
+TEST_F(Promotion, IsRefusedBesideAPrimaryThatHasAnotherKey) {
+  for (Site* host : {&b_, &c_}) host->kill();
+  create_key_file(directory_.file("old key"));
+  b_.use_key(directory_.file("old key"));
+  b_.start();
+  b_.await_status(1, "does not have this cluster's key");
+  b_.expect_command({"promote", "--accept-loss"}, 2, "a relay with another key is still there");
+  b_.stop();
+  b_.expect_command({"promote", "--accept-loss"}, 2, "a relay with another key is still there");
+  EXPECT_FALSE(glance_at(b_.path()).confirms_alone);
+}
+
 TEST_F(Promotion, APlannedOneNeedsEveryHostsAnswer) {
   await("a demotion", [&] { return a_.command({"demote", "--to", "b"}).status == 0; });
   for (Site* host : {&a_, &b_}) host->kill();
