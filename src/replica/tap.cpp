@@ -89,7 +89,8 @@ Holds Tap::holds(const Moment& commit) {
   if (commit.number > confirmed_.commit) return Holds::no;
   if (const std::optional<LoggedCommit> own = commits_.find(commit.number))
     return own->place.digest == commit.digest ? Holds::yes : Holds::no;
-  commits_.refresh();  // it may have just been given up
+  commits_.refresh();                                         // it may have just been given up
+  if (commits_.find(commit.number)) fail_rewritten(handle_);  // a copy has begun the log anew
   return commit.number < commits_.kept().number ? Holds::too_old : Holds::no;
 }
 
