@@ -158,11 +158,13 @@ bool Handover::try_accept(std::optional<File> memory, const IsVouchedFor& is_vou
 bool Handover::try_fetch(platform::Nanos patience, const IsVouchedFor& is_vouched_for) {
   reached("open.knocks");
   const auto as_answered = [&](const File& /*memory*/) { return door().answerers_tripwire(); };
-  if (uses_socket_ && try_accept(door().knock(patience), is_vouched_for, as_answered)) {
+  const auto is_answered = [&](platform::Nanos within) {
+    if (!uses_socket_ || !try_accept(door().knock(within), is_vouched_for, as_answered)) return false;
     door().share_socket();
     came_without_socket_ = false;
     return true;
-  }
+  };
+  if (is_answered(patience)) return true;
   came_without_socket_ = uses_socket_;
   reached("open.unanswered");
   // One that shows no tripwire is the last resort, since the joiner must then read much of the file.
@@ -187,9 +189,23 @@ bool Handover::try_fetch(platform::Nanos patience, const IsVouchedFor& is_vouche
   };
   if (find_holder(gives_it) || find_holder(has_it_elsewhere)) return true;
   if (patience < patience_max) return false;
-  if (main_.find_lock(member_bytes.offset, member_bytes.size, LockKind::shared) &&
-      Door::search(std::nullopt, gives_it))
-    return true;
+  // On a machine with many descriptors the search takes seconds, and the members may be merely slow, or dying.
+  const auto has_members = [&] {
+    return main_.find_lock(member_bytes.offset, member_bytes.size, LockKind::shared).has_value();
+  };
+  bool has_come = false;
+  platform::Nanos looked_at = platform::now();
+  const auto is_over = [&] {
+    if (platform::now() - looked_at < patience_max && !sometimes("open.search_is_slow")) return false;
+    reached("open.looks_again");
+    has_come = is_answered(platform::millisecond) || find_holder(gives_it);
+    looked_at = platform::now();
+    return has_come || !has_members();
+  };
+  if (has_members()) {
+    reached("open.searches_all");
+    if (Door::search(std::nullopt, gives_it, is_over) || has_come) return true;
+  }
   return last_resort && try_accept(Door::take_from(*last_resort, main_.path()), is_vouched_for,
                                    [](const File& /*memory*/) { return Tripwire::State::unknown; });
 }

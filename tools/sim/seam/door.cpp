@@ -222,12 +222,17 @@ std::optional<File> Door::take_from(const Holder& holder, const Path& label) {
   return std::nullopt;
 }
 
-bool Door::search(const std::optional<Holder>& near, const std::function<bool(const Holder&)>& visit) {
+bool Door::search(const std::optional<Holder>& near, const std::function<bool(const Holder&)>& visit,
+                  const std::function<bool()>& is_over) {
   if (near) return false;
   std::vector<Holder> holders;
   for (const sim::Doorman& doorman : World::current().doormen)
     holders.push_back({doorman.process->container, doorman.process->id, doorman.memory});
-  return std::ranges::any_of(holders, visit);
+  for (const Holder& holder : holders) {
+    if (is_over && is_over()) return false;
+    if (visit(holder)) return true;
+  }
+  return false;
 }
 
 }  // namespace wharf::platform
