@@ -432,7 +432,7 @@ void Client::ask_about_any_ticket() {
     const bool is_too_early = record.epoch == history.epoch() && !world_.scheduler.process().looks_on;
     if (error.code() != Errc::outcome_unknown || is_too_early) throw;
     if (!says_lost(error) && !says_forgotten(error)) throw;
-    if (record.epoch == history.epoch()) history.note_called_lost(record.position);
+    if (says_lost(error) && record.epoch == history.epoch()) history.note_called_lost(record.position);
     if (must_be_known && (says_lost(error) || !has_forgotten_epochs(world_, *attempt_.ticket_time)))
       world_.violate("transaction ", record.id, " is durable, but its ticket was refused: ", error.what());
     return;
