@@ -699,9 +699,13 @@ TEST_F(StandbysArchive, KnowsOfAStepOfItsPrimarysClock) {
   expect_command(restoring(wanted.time), 2, " " + wanted.point + " of ");
 }
 
-// The step itself makes one more due.
+// If the first is taken before the standby has caught up, the step makes one more due.
 TEST_F(StandbysArchive, TakesNoBaseForItsOwnDate) {
   date_shift = -2 * day;
+  write_and_await();
+  standby_.stop();
+  fs::remove_all(place_);
+  standby_.start();
   for (int round = 0; round < 8; ++round) write_and_await();
   EXPECT_LE(files_in("base").size(), 2U);
 }
