@@ -311,7 +311,7 @@ class Staging : public Copies {
     expect_restores(last.point, last);
   }
   State write_and_archive() {
-    const State last = write();
+    State last = write();
     take_base();
     return last;
   }
