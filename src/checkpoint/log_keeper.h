@@ -25,8 +25,9 @@ class LogKeeper {
   // After each commit. `watch` is the caller's own view of the checkpoint turn.
   void nudge_if_needed(Lease& watch) noexcept;
   bool works_for_all() const { return deputy_.may_work(); }
-  // For a handle that may be idle, beside writers that are killed before they get anywhere.
-  void see_to_late_sweep() noexcept;
+  // Before each commit, with the same `watch`. A handle's first works on a sweep that is late and that nobody is at, since its
+  // writers may all be killed before their threads get anywhere. It gives no Error.
+  void see_to_late_sweep(Lease& watch, const Deadline& deadline);
 
   // Returns once everything ordered so far is in the main file, but for a node's tail.
   void checkpoint(Deadline deadline);
@@ -82,6 +83,7 @@ class LogKeeper {
   platform::Atomic<uint32_t> saw_sweep_due_{};
   platform::Atomic<uint32_t> wants_reuse_{};
   platform::Atomic<uint32_t> has_committed_{};
+  platform::Atomic<uint32_t> has_looked_for_late_sweep_{};
   bool was_refused_ = false;
   bool has_stopped_ = false;
   platform::Counter own_commits_{};  // since it took the turn

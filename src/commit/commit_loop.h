@@ -5,6 +5,7 @@
 //   an older claim             PendingCommit::prepare    until the claim ends
 //   a node's gate, or quorum   Committer::admit          2 s, or until the tail is confirmed
 //   the first in-use mark      Committer::admit          three syncs
+//   a late sweep, if first     Committer::admit          250 ms
 //   the throttle               Committer::admit          100 ms
 //   an exclusive transaction   Committer::admit          until that ends
 //   room to stage its record   Committer::admit          a flush

@@ -128,12 +128,8 @@ class Handle {
   GivenPositions given_positions_{log()};
   IdlePool<Lane>
       idle_lanes_;  // destroyed before the outcomes, which pass on the commits that lanes leave unflushed
-  Maintenance maintenance_{log(),
-                           files(),
-                           session_.marks_for_checkpoints(),
-                           session_.handover(),
-                           session_.parking(),
-                           options().read_only ? nullptr : &keeper_};
+  Maintenance maintenance_{log(), files(), session_.marks_for_checkpoints(), session_.handover(),
+                           session_.parking()};
 };
 
 }  // namespace wharf

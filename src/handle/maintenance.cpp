@@ -27,14 +27,13 @@ constexpr platform::FileTime idle_age_max = 10 * platform::second;
 }  // namespace
 
 Maintenance::Maintenance(const Log& log, const FileSet& files, Marks& marks, Handover& handover,
-                         Parking& parking, LogKeeper* keeper)
+                         Parking& parking)
     : log_(log),
       region_(log.region()),
       files_(files),
       marks_(marks),
       handover_(handover),
       parking_(parking),
-      keeper_(keeper),
       period_(sometimes("tend.often") ? short_period : usual_period) {}
 
 void Maintenance::start(Atomic<uint32_t>& liveness_futex) {
@@ -187,7 +186,6 @@ bool Maintenance::tend() {
   files_.errors().attempt("memory.trim", [&] { give_back_checksum_sets(); });
   bool more = false;
   files_.errors().attempt("flush.background", [&] { more = flush_what_is_left(); });
-  if (keeper_ != nullptr) keeper_->see_to_late_sweep();
   files_.errors().attempt("upkeep.files", [&] {
     check_not_overwritten(region_, files_);
     const std::optional<FileHeader> header = read_file_header(files_.main());

@@ -7,7 +7,6 @@
 //   puts a large index in huge pages              shared/region.cpp
 //   keeps the times of a file in use fresh        or a cleaner of old files would delete it
 //   flushes a commit that nobody is flushing      or a dead process's would take effect at any later time
-//   sees to a sweep that is late                  or writers that are soon killed would fill the log
 //   notes how far the log has got                 or a log that had lost its last commits would pass for whole
 //   copies a log that has been deleted            files/log_copy.h
 //
@@ -20,7 +19,6 @@
 #pragma once
 
 #include "attach/parking.h"
-#include "checkpoint/log_keeper.h"
 #include "files/log_copy.h"
 #include "files/marks.h"
 #include "handle/death_watch.h"
@@ -31,9 +29,7 @@ namespace wharf {
 // Thread-safe.
 class Maintenance {
  public:
-  // `keeper` is null for a handle that only reads, since a limit on its files' size would pass for a full disk.
-  Maintenance(const Log& log, const FileSet& files, Marks& marks, Handover& handover, Parking& parking,
-              LogKeeper* keeper);
+  Maintenance(const Log& log, const FileSet& files, Marks& marks, Handover& handover, Parking& parking);
   Maintenance(const Maintenance&) = delete;
   Maintenance& operator=(const Maintenance&) = delete;
   ~Maintenance() { stop(); }
@@ -65,7 +61,6 @@ class Maintenance {
   Marks& marks_;
   Handover& handover_;
   Parking& parking_;
-  LogKeeper* keeper_;
   Atomic<uint32_t>* liveness_futex_ = nullptr;
   platform::Nanos period_;
   std::shared_ptr<Rota> rota_;  // from the start to the stop

@@ -6,6 +6,7 @@
 
 #include <deque>
 #include <fstream>
+#include <thread>
 
 #include "checkpoint/load.h"
 #include "checkpoint/scratch.h"
@@ -155,92 +156,65 @@ TEST_F(Footprint, InALargeCrowdAnotherHandleTakesOnTheWorkOnceTheDeputyIsIdle) {
 
 const Options with_short_window{.geometry = {.segment_bytes = 256 << 10, .checkpoint_bytes = 256 << 10}};
 
-void commit_once_and_die_many_times(const std::string& path) {
-  for (int writer = 0; writer < 40; ++writer) {
-    test::Child child([&] {
-      Database database = Database::open(path, with_short_window);
-      database.update([&](Transaction& transaction) {
-        transaction.put(transaction.create_table("t"), "key",
-                        std::string(30'000, static_cast<char>(writer + 1)));
-      });
-      raise(SIGKILL);
+// Each dies before its thread can sweep, and some while that has the turn.
+void commit_once_and_die(const std::string& path, int writer) {
+  test::Child child([&] {
+    Database database = Database::open(path, with_short_window);
+    instrumented::on_step([committer = gettid()](std::string_view step) {
+      while (gettid() != committer && (step.starts_with("sweep.") || step.starts_with("checkpoint_step.")))
+        pause();
     });
-    ASSERT_FALSE(child.succeeds());
+    database.update([&](Transaction& transaction) {
+      transaction.put(transaction.create_table("t"), "key",
+                      std::string(30'000, static_cast<char>(writer + 1)));
+    });
+    raise(SIGKILL);
+  });
+  ASSERT_FALSE(child.succeeds());
+}
+
+TEST_F(Footprint, WritersThatAreKilledAfterTheirOnlyCommitStillMakeCheckpoints) {
+  ASSERT_TRUE(test::Child([&] { Database::open(path_, with_short_window).close(); }).succeeds());
+  Options options = with_short_window;
+  options.read_only = true;
+  const Handle looker(path_, options);  // which tends nothing
+  const auto is_behind = [&] {
+    const Load load = current_load(looker.log());
+    return is_late(load, pace(load));
+  };
+  int writer = 0;
+  for (int sweeps = 0; sweeps < 3; ++sweeps) {
+    const LogPosition horizon = looker.log().reset().horizon_position();
+    for (int late_writers = 0; looker.log().reset().horizon_position() == horizon;) {
+      if (is_behind()) {
+        ASSERT_LT(++late_writers, 20);
+        std::this_thread::sleep_for(std::chrono::milliseconds(30));  // a dead holder of the turn gets 100 ms
+      }
+      commit_once_and_die(path_, ++writer);
+    }
   }
 }
 
-TEST_F(Footprint, AnIdleHandleMakesTheCheckpointsThatKilledWritersLeave) {
-  test::Shared<Atomic<uint32_t>> is_open;
+// It would take a limit on its own files' size for a full disk, and expire others' snapshots.
+TEST_F(Footprint, AHandleThatDoesNotCommitLeavesALateSweepAlone) {
+  test::Shared<Atomic<uint32_t>> rounds, is_open;
   const test::Child idle([&] {
+    instrumented::on_step([&](std::string_view step) {
+      if (step == "tend.round") rounds->fetch_add(1);
+    });
     const Database database = Database::open(path_, with_short_window);
     is_open->store(1);
     for (;;) pause();
   });
   ASSERT_TRUE(test::eventually([&] { return is_open->load() != 0; }));
-  commit_once_and_die_many_times(path_);
-  const Handle looker(path_, with_short_window);  // which tends nothing
-  EXPECT_TRUE(test::eventually([&] {
-    const Load load = current_load(looker.log());
-    return !is_late(load, pace(load));
-  }));
-}
-
-TEST_F(Footprint, AReadOnlyHandleLeavesThoseCheckpointsAlone) {
-  struct Counts {
-    Atomic<uint32_t> is_open, rounds, sweeps;
-  };
-  test::Shared<Counts> counts;
-  ASSERT_TRUE(test::Child([&] { Database::open(path_, with_short_window).close(); }).succeeds());
-  const test::Child reader([&] {
-    instrumented::on_step([&](std::string_view step) {
-      if (step == "tend.round") counts->rounds.fetch_add(1);
-      if (step == "tend.finds_sweep_late") counts->sweeps.fetch_add(1);
-    });
-    Options options = with_short_window;
-    options.read_only = true;
-    const Database database = Database::open(path_, options);
-    counts->is_open.store(1);
-    for (;;) pause();
-  });
-  ASSERT_TRUE(test::eventually([&] { return counts->is_open.load() != 0; }));
-  commit_once_and_die_many_times(path_);
-  const uint32_t rounds = counts->rounds.load();
-  ASSERT_TRUE(test::eventually([&] { return counts->rounds.load() >= rounds + 2; }));
-  EXPECT_EQ(counts->sweeps.load(), 0U);
-}
-
-TEST_F(Footprint, InALargeCrowdALateSweepTakesPrecedence) {
-  bool is_privileged = false;
-  {
-    const platform::Thread asker([&] { is_privileged = platform::take_precedence(); });
-  }
-  if (!is_privileged) GTEST_SKIP() << "this process may not lower a niceness";
-  test::Child child([&] {
-    std::atomic<bool> is_held = false, may_go_on = false;
-    std::atomic<int> niceness = 0;
-    instrumented::on_step([&](std::string_view step) {
-      if (step == "sweep.has_precedence") niceness = getpriority(PRIO_PROCESS, gettid());
-      if (step != "sweep.rests") return;
-      is_held = true;
-      may_go_on.wait(false);
-    });
-    const Options options{.log_bytes_max = 32 << 20,
-                          .geometry = {.segment_bytes = 256 << 10, .checkpoint_bytes = 2 << 20}};
-    Database database = Database::open(path_, options);
-    const Handle looker(path_, options);
-    std::deque<OwnSlot> crowd;
-    while (crowd.size() < 1000) crowd.emplace_back(looker.log().region());
-    for (int row = 0; !is_held || pace(current_load(looker.log())).delay == 0; ++row) {
-      database.update([&](Transaction& transaction) {
-        transaction.put(transaction.create_table("t"), concat(row % 1000),
-                        std::string(10'000, static_cast<char>('a' + row % 26)));
-      });
-    }
-    may_go_on = true;
-    may_go_on.notify_all();
-    EXPECT_TRUE(test::eventually([&] { return niceness < 0; }));
-  });
-  EXPECT_TRUE(child.succeeds()) << child.ending();
+  const Handle looker(path_, with_short_window);
+  for (int writer = 0; !is_late(current_load(looker.log()), pace(current_load(looker.log()))); ++writer)
+    commit_once_and_die(path_, writer);
+  const auto& fence = looker.log().region()->checkpoint.sweep.fence;
+  const uint64_t fence_before = fence.load();
+  const uint32_t rounds_before = rounds->load();
+  ASSERT_TRUE(test::eventually([&] { return rounds->load() >= rounds_before + 3; }));
+  EXPECT_EQ(fence.load(), fence_before);
 }
 
 }  // namespace
