@@ -176,7 +176,10 @@ void run_overload(const Overload& settings, double seconds, const std::string& p
       static_cast<double>(warm_up) / seconds);
   const auto join = [&] {
     const wharf::Stats stats = Database::open(path).stats();
-    for (Process& writer : writers) expect((writer.join(), writer.has_succeeded()), "a writer failed");
+    for (Process& writer : writers) {
+      writer.join();
+      expect(writer.has_succeeded(), "a writer {}", writer.ending());
+    }
     fmt::print(
         "longest pause {} ms, {} busy, {} flushes, {} takeovers of the checkpoint, {} of the flush and {} of "
         "the turn, log of {} MiB\n",
