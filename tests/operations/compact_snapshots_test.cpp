@@ -1,4 +1,7 @@
 // Compaction needs no long snapshot of its own, and plans for the values that it must move.
+#include <thread>
+
+#include "base/fail.h"
 #include "operations/fixture.h"
 
 namespace wharf::test {
@@ -20,6 +23,28 @@ TEST_F(CompactMoving, AValueOnBothSidesOfTheCeilingDoesNotKeepTheFileLong) {
   compact(db(), {.pace = full_speed});
   EXPECT_LT(check(db()).pages * options_.geometry.page_bytes, 200'000U);
   EXPECT_EQ(rows(), (Rows{{"value", patterned(22'000, 2)}}));
+}
+
+// It then tidies up, which must not wait for a timeout of its own.
+TEST_F(CompactMoving, OneInterruptionEndsItBehindAnExclusiveTransaction) {
+  put_rows(db(), "bulk", numbered_rows(1500, 900));
+  load(numbered_rows(1500, 200));
+  drop_bulk();
+  std::optional<Transaction> holder;
+  bool has_interrupted = false;
+  Options options = options_;
+  options.timeout = std::chrono::hours(1);
+  options.interrupted = [&] { return holder && !std::exchange(has_interrupted, true); };
+  Database compactor = Database::open(path(), options);
+  instrumented::on_step([&, own = std::this_thread::get_id()](std::string_view step) {
+    if (step == "compact.moved" && std::this_thread::get_id() == own && !holder)
+      holder.emplace(db().begin_exclusive());
+  });
+  EXPECT_TRUE(caught([&] { compact(compactor, {.pace = full_speed}); }, Errc::interrupted));
+  instrumented::on_step(nullptr);
+  holder.reset();
+  compact(db(), {.pace = full_speed});
+  EXPECT_EQ(rows(), numbered_rows(1500, 200));
 }
 
 TEST_F(CompactMoving, ItHoldsNoSnapshotWhileItMoves) {

@@ -66,8 +66,7 @@ class Compaction {
   Compaction& operator=(const Compaction&) = delete;
 
   ~Compaction() {
-    if (has_ceiling_)
-      engine_.handle().errors().attempt("cleanup.compact", [&] { commit(tree::lift_ceiling); });
+    try_lift_ceiling(engine_.cleanup().moment_to_abandon());
     if (hidden_.id != 0) engine_.cleanup().abandon(*lane_, hidden_.id);
   }
 
@@ -97,6 +96,7 @@ class Compaction {
            "which may contain erased rows; compact again once that has ended, or allow a longer wait");
     }
     await_archives(erased_by);
+    try_lift_ceiling(handle_.deadline());
     return report_;
   }
 
@@ -183,6 +183,16 @@ class Compaction {
 
   void commit(const std::function<void(PageEditor&)>& edit) {
     txn::Chunker(handle_).commit(*lane_, [&](txn::Chunk& pages) { edit(pages.whole_commit()); });
+  }
+
+  // One that stays does no harm (tree/space.h).
+  void try_lift_ceiling(const Deadline& deadline) {
+    if (!std::exchange(has_ceiling_, false)) return;
+    handle_.errors().attempt("cleanup.compact", [&] {
+      txn::Chunker(handle_, deadline).commit(*lane_, [](txn::Chunk& pages) {
+        tree::lift_ceiling(pages.whole_commit());
+      });
+    });
   }
 
   bool commit_and_ask(const std::function<bool(PageEditor&)>& edit) {

@@ -67,12 +67,11 @@ void trim_feed(Lane& lane, Chunker& chunker) {
   if (is_due) chunker.commit(lane, [&](Chunk& pages) { feed::trim(pages, now); });
 }
 
-// The call that abandons may have used up its time, or been interrupted.
-Deadline moment_to_abandon(const Handle& handle) {
-  return Deadline(std::min(handle.options().timeout.count() / 8, abandon_patience_max));
-}
-
 }  // namespace
+
+Deadline Cleanup::moment_to_abandon() const {
+  return Deadline(std::min(handle_.options().timeout.count() / 8, abandon_patience_max));
+}
 
 // Owners are asked about before the snapshot that decides. One that was dead by then publishes nothing
 // later, so its trees are garbage unless they are in one of that snapshot's layer sets.
@@ -321,7 +320,7 @@ void Cleanup::note_abandoned(Lane& lane, uint64_t hidden_id) noexcept {
 
 void Cleanup::release_abandoned(Lane& lane) noexcept {
   if (disown_abandoned(lane)) {
-    free_garbage(lane, moment_to_abandon(handle_));
+    free_garbage(lane, moment_to_abandon());
   } else {
     reached("txn.disowns_later");
     std::ignore = disowner_.try_nudge();  // with no thread, the handle's later commits free them
@@ -346,7 +345,7 @@ bool Cleanup::disown_abandoned(Lane& lane) {
   handle_.errors().attempt("cleanup.abandon", [&] {
     const std::set<uint64_t> noted = abandoned();
     const std::vector<uint64_t> garbage = find_garbage(lane);
-    const Deadline moment = moment_to_abandon(handle_);
+    const Deadline moment = moment_to_abandon();
     Chunker chunker = new_chunker(moment);
     size_t kept = 0;
     for (auto first = noted.begin(), next = first; first != noted.end(); first = next) {

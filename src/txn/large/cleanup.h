@@ -60,6 +60,7 @@ class Cleanup {
 
   // Every hidden tree of this handle's is made so, in a commit of `lane`.
   tree::HiddenTree add_hidden(Lane& lane, PageEditor& pages, PageId root, LogPosition start = no_position);
+  Deadline moment_to_abandon() const;  // for a call that may have used up its time, or been interrupted
   // Gives up a hidden tree of this handle's, which nobody else would free while it lives. With no memory to
   // note it, it stays until the handle has closed. Call `release_abandoned` after the last of them.
   void note_abandoned(Lane& lane, uint64_t hidden_id) noexcept;
