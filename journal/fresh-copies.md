@@ -107,7 +107,7 @@ An independent tester (a model) measured 849 MiB for a file of 419 MiB, after a 
 | A read that may not wait | It takes a call for each page, and some kernels start to read what is missing |
 | Skip the comparison | A page that an onlooker has mapped would stay, though the disk may lack it, and commits would be built on it |
 | Take a lease, to show that nobody has the file mapped | Only the owner may, and the handle's own descriptions prevent it |
-| **Ask in a child process** | Chosen. The same open reads 128 MiB |
+| **Ask in a child process** | Chosen. The same open reads 64 MiB from the disk |
 
 The child was first refused because a filter may kill for making one. But a filter that only names calls cannot tell that `clone` from the one by which an open already starts a thread.
 So the price falls on a filter that looks at the flags, and kills for a process. Such a program now ends in that open, as it already did in a restore. Docker's filter allows both calls.

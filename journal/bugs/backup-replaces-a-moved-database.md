@@ -11,6 +11,7 @@ Since 0.9 the exchange goes through `NAME.MARKS.wharf-aside`, whose marks are th
 
 **What is left.** Network and FUSE file systems get a plain rename, as `operator/backup-on-a-share-replaces-a-moved-file` shows. bindfs was tried, and refuses an exchange.
 A hard link before the rename only moves the gap. Renaming the old file away first would close it, but a kill or a reader would then find no backup under that name, which is far likelier than this race.
+A tester, which is a model, pointed out that an open could refuse to create a database while the old file lies aside. That would turn the loss into a stop, on shares that have links. It was not built, since every replacement there would still leave the name free for a moment.
 
 **Cost.** Five system calls for each file that is replaced.
 

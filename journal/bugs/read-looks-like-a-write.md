@@ -8,6 +8,9 @@ as the last closer it checkpoints what others committed.
 **Built:** a read-only handle opens the file only for reading. The script then passes. But that handle cannot start a session that others may join, so it works alone, and a writer's open gave `busy` while it was there.
 That breaks promise 6, and was not kept.
 
+**Built again for 0.9.2,** now that there are onlookers, which keep no writer out: a read-only handle becomes one if the file is closed and nobody has it open. The script passes.
+But that handle stays an onlooker once a writer has come. A snapshot from Python then took 27 µs in place of 0.3, in one run on a loaded machine, and `latest` gave `busy`. An open beside a writer still raised the event. It was not kept.
+
 **Not built:** taking shared locks and then looking for other holders, in place of the first opener's exclusive lock, and opening the file for writing only when there is something to write. That replaces the exclusion that recovery rests on, and must hold
 against running processes of 0.2.0. The header's turn, snapshots on btrfs and the proof of write access in a sticky directory need exclusive locks too, so one handle's locks would lie on two descriptions, and no longer end together. A slip there lets two processes recover or close
 one file at once, which loses commits, where the bug costs a reload.
