@@ -26,3 +26,15 @@ Of 4,950 waits, none was still asleep half a second after its own program could 
 
 **A commit on an old primary that takes a copy gives `outcome_unknown`.** The copy undoes the commit, and brings it back. To call it confirmed would rest on its nonce, which may be forgotten by then or agree by chance, if the machine was restored with its memory.
 That would risk a wrong answer to spare a true but unhelpful one, so it was not built.
+
+**SQL from a crowd on three hosts makes a sixth of the commits.** It still does. These are single runs of the gateway with `many` and a trip of 1 ms, on six busy cores.
+
+| writers in all | 141 | 249 | 329 | 600 |
+|---|--:|--:|--:|--:|
+| on three hosts: commits/s | 4,234 | 2,665 | 1,346 | 632 |
+| p99, s | 0.36 | 1.5 | 1.8 | 10 |
+| all on the primary: commits/s | 6,603 | | | 4,973 |
+
+The fall begins before the 256 seats at the locks are full, so it is not for want of them. A profile has no one peak: switches of task, and waiters that look through all the seats. With 600, some writers made one commit in the whole run.
+By reading, the standbys' proxies take seats without joining the line for them, which would starve the primary's own. On a busier machine, 600 on the primary alone fell as far in two runs.
+The guess is that transactions wait for hot rows while they hold other locks, and that the cure is to seat fewer while most of the seated wait. It was not built.

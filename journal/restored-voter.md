@@ -51,6 +51,8 @@ This part is [built](bugs/announced-restore-went-unheard.md).
 | **A reseed that comes too soon** | Chosen. Here the kernel's own came 61.4 s apart. It needs Linux 6.11 |
 
 The first version ended the run at each sign. But root can force a reseed, as some daemons for entropy do, and each would then have cost an election. So the node first asks every voter for an echo, and a false sign costs one round trip.
+Real relays were linked with a count that rose every 4 s on all three at once. In 25 s no run ended, and the slowest of 3,577 commits took 65 ms. A sign that comes within a second of a new link does end the run.
+So with one every 0.7 s the runs kept ending, and the gateway's p99 was 0.4 s, though every answer was right.
 
 The sign comes too late or not at all in these cases: in a boot's first three minutes or a relay's first minute, in the last 3 s before the kernel's own reseed, and in the moment that the driver takes to hear of the restore.
 A restored primary also passes the check if only its fallback sender had confirmed the commit, and its relay's own links had carried nothing.
