@@ -8,7 +8,6 @@ set_tests_properties(
   api.Limits.FourThousandHandlesAreOpenAtOnceAndEachCommits
   api.Seeds/AgainstAMap.EveryCallAndEveryCommitAgrees/4
   operations.Checkpoints.SessionsThatCommitOnceAndDieDoNotAddUp
-  operations.LogBytes.TheLogMayEndInsideASegmentButOnlyBeyondItsLastRecord
   operations.Mixtures.AnyBlendOfSectorsGivesACommittedStateOrAnError
   operations.Mixtures.SalvageUnderAClosedMarkFromAnotherMomentGivesACommittedStateOrSaysSo
   operations.NoRoom.AFileSizeLimitIsAnErrorAndNoSignal

@@ -152,13 +152,19 @@ TEST_F(LogBytes, TimesFollowAClockThatWasSetBack) {
   EXPECT_LE(records().back().header.time(), record_time_now());
 }
 
-TEST_F(LogBytes, TheLogMayEndInsideASegmentButOnlyBeyondItsLastRecord) {
+// The lengths are shared out, since all together take minutes under the sanitizers.
+constexpr uint64_t shares = 4;
+class ShortLog : public LogBytes, public testing::WithParamInterface<uint64_t> {};
+INSTANTIATE_TEST_SUITE_P(, ShortLog, testing::Range(uint64_t{0}, shares));
+
+TEST_P(ShortLog, MayEndInsideASegmentButOnlyBeyondItsLastRecord) {
   commit_and_crash("a", 8);
   const std::string main = read_file(path_), log = read_file(log_path_);
   const Record last = records().back();
   const uint64_t enough = last.file_offset + last.header.bytes + sizeof(RecordHeader);
   ASSERT_LT(enough, options_.geometry.segment_bytes);
   for (uint64_t size = 0; size < enough + 64; size += size % 8 == 0 ? 3 : 5) {
+    if (size / 8 % shares != GetParam()) continue;
     const TempDir dir;
     write_file(dir.file(), main);
     write_file(dir.file() + "-commits", log.substr(0, size));
