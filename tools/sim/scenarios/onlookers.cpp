@@ -132,10 +132,17 @@ void onlooker_beside_first_step(Plan& plan) {
                  {.step = "read.mid_copy", .fault = Fault::pause}};
 }
 
+void inspecting_onlookers(Plan& plan) {
+  cast(plan, {3, 4, 30}, {{update, 1}, {inspect, 1}});
+  plan.read_only_one_in = 2;
+  plan.barred_one_in = 1;
+}
+
 }  // namespace
 
 Scenarios onlookers_scenarios() {
-  return {{"onlookers", onlookers},
+  return {{"inspecting-onlookers", inspecting_onlookers},
+          {"onlookers", onlookers},
           {"watching-onlookers", watching_onlookers},
           {"sleeping-onlookers", sleeping_onlookers},
           {"onlookers-ahead-of-session", onlookers_ahead_of_session},

@@ -154,10 +154,18 @@ void growth_during_compaction(Plan& plan) {
                  {.step = "checkpoint.waits_for_truncate", .fault = Fault::wake, .one_in = 8}};
 }
 
+// Only the watcher is awake.
+void watched_sleeper(Plan& plan) {
+  cast(plan, {2, 1, 60}, {{update, 1}, {wait_for_change, 3}});
+  plan.script = {{.step = "commit.after_order", .fault = Fault::pause},
+                 {.step = "commit.before_order", .fault = Fault::wake}};
+}
+
 }  // namespace
 
 Scenarios operations_scenarios() {
   return {
+      {"watched-sleeper", watched_sleeper},
       {"backup-during-load", backup_during_load},
       {"failed-restore", failed_restore},
       {"crashed-standby", crashed_standby},

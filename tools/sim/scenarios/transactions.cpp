@@ -48,6 +48,13 @@ void dead_publisher(Plan& plan) {
   plan.script = {{.step = "txn.before_publish"}, {.step = "commit.after_order", .fault = Fault::kill}};
 }
 
+// Committers give up with their records ordered and not flushed, and others come with new handles to read.
+void interrupted_committers(Plan& plan) {
+  cast(plan, {3, 1, 100}, {{blind_write, 2}, {reopen, 3}});
+  plan.sync_time = 2 * millisecond;
+  plan.interrupt_one_in = 2;
+}
+
 // Members of one row and of two take turns in a table whose leaves often split.
 void splitting_batches(Plan& plan) {
   cast(plan, {1, 1, 150}, {{update_many, 1}});
@@ -59,9 +66,10 @@ void splitting_batches(Plan& plan) {
 
 Scenarios transactions_scenarios() {
   return {
-      {"contended-gate", contended_gate},   {"dead-holders", dead_holders},
-      {"evicted-holders", evicted_holders}, {"slow-update", slow_update},
-      {"dead-publisher", dead_publisher},   {"splitting-batches", splitting_batches},
+      {"contended-gate", contended_gate},       {"dead-holders", dead_holders},
+      {"evicted-holders", evicted_holders},     {"slow-update", slow_update},
+      {"dead-publisher", dead_publisher},       {"interrupted-committers", interrupted_committers},
+      {"splitting-batches", splitting_batches},
   };
 }
 
