@@ -53,9 +53,10 @@ struct TransactionObject {
   Snapshot* reader = nullptr;
   Transaction* writer = nullptr;
   bool in_update = false;
-  Ref token;         // started_work.h
-  Ref handovers;     // a dict of what was given to other threads; started_work.h
-  Ref dropped_work;  // describes work that was to do part of it, and never will
+  Ref token;                      // started_work.h
+  const void* watcher = nullptr;  // the context of the task or thread that began the watch; only to compare
+  Ref handovers;                  // a dict of what was given to other threads; started_work.h
+  Ref dropped_work;               // describes work that was to do part of it, and never will
   // At most one of these is set.
   std::optional<Snapshot> snapshot;
   std::optional<Transaction> transaction;

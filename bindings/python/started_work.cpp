@@ -131,6 +131,12 @@ void begin_watch(PyObject* transaction) {
     PyCapsule_SetContext(self.token.get(), transaction);
   }
   change_tokens(self.token.get(), nullptr);
+  self.watcher = PyThreadState_Get()->context;
+}
+
+bool is_watched_from_here(PyObject* transaction) {
+  const TransactionObject& self = Holder::of(transaction);
+  return self.token && self.watcher == PyThreadState_Get()->context;
 }
 
 void end_watch(PyObject* transaction) noexcept {

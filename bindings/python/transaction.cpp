@@ -121,6 +121,28 @@ Ref rollback_to(TransactionObject& self, const Arguments& arguments) {
   return none();
 }
 
+// For a block, or a transaction of wharf.aio. If it raises, the transaction has been rolled back.
+void refuse_unfinished_work(PyObject& object) {
+  TransactionObject& self = Holder::of(&object);
+  constexpr Py_ssize_t callers_references = 2;
+  end_watch(&object);
+  try {
+    if (self.writer != nullptr && Py_REFCNT(&object) > callers_references) {
+      refuse_queued_work(&object);
+      refuse_started_work(&object);
+    }
+  } catch (const Raised&) {
+    close(self);
+    throw;
+  }
+}
+
+// Another task or thread that commits is itself such work, and the block is waiting for it.
+Ref prepare_commit(PyObject& object) {
+  if (!Holder::of(&object).in_update && is_watched_from_here(&object)) refuse_unfinished_work(object);
+  return none();
+}
+
 auto commit_with(TransactionObject& self, const auto& commit) {
   Transaction& writer = self.writing();
   if (self.in_update) return commit(writer);  // the engine refuses, and the body may go on
@@ -130,16 +152,23 @@ auto commit_with(TransactionObject& self, const auto& commit) {
   return without_gil([&] { return commit(taken); });
 }
 
-Ref commit(TransactionObject& self) {
-  return to_int(commit_with(self, [](Transaction& writer) { return writer.commit(); }));
+auto prepare_and_commit_with(PyObject& object, const auto& commit) {
+  prepare_commit(object);
+  return commit_with(Holder::of(&object), commit);
 }
 
-Ref commit_deferred(TransactionObject& self) {
-  return to_int(commit_with(self, [](Transaction& writer) { return writer.commit_deferred().token; }));
+Ref commit(PyObject& object) {
+  return to_int(prepare_and_commit_with(object, [](Transaction& writer) { return writer.commit(); }));
 }
 
-Ref commit_and_read(TransactionObject& self) {
-  return wrap_snapshot(commit_with(self, [](Transaction& writer) { return writer.commit_and_read(); }));
+Ref commit_deferred(PyObject& object) {
+  return to_int(
+      prepare_and_commit_with(object, [](Transaction& writer) { return writer.commit_deferred().token; }));
+}
+
+Ref commit_and_read(PyObject& object) {
+  return wrap_snapshot(
+      prepare_and_commit_with(object, [](Transaction& writer) { return writer.commit_and_read(); }));
 }
 
 Ref confirm(TransactionObject& self) {
@@ -154,19 +183,10 @@ Ref enter_transaction(PyObject& object) {
 Ref exit_transaction(PyObject& object, const Arguments& arguments) {
   TransactionObject& self = Holder::of(&object);
   const bool raised = arguments.match({"type", "value", "traceback"})[0] != Py_None;
-  constexpr Py_ssize_t blocks_own_references = 2;
-  end_watch(&object);
-  try {
-    if (!raised && self.writer != nullptr && Py_REFCNT(&object) > blocks_own_references) {
-      refuse_queued_work(&object);
-      refuse_started_work(&object);
-    }
-  } catch (const Raised&) {
-    close(self);
-    throw;
-  }
+  raised ? end_watch(&object) : refuse_unfinished_work(object);
   std::ignore = self.turn.await();  // meanwhile another thread may end it
-  if (!raised && self.writer != nullptr) commit(self);
+  if (!raised && self.writer != nullptr)
+    commit_with(self, [](Transaction& writer) { return writer.commit(); });
   return close(self);
 }
 
@@ -254,6 +274,7 @@ void add_transaction_types(PyObject* module) {
                               "Commit an exclusive one, and return a snapshot of what it left."),
       method<confirm>("confirm", "Stop being tentative. False if others have been let in already."),
       method<close>("rollback", "End it without committing."),
+      method<prepare_commit>("_prepare_commit"),
       method<enter_transaction>("__enter__"),
       method<exit_transaction>("__exit__"),
       {}};

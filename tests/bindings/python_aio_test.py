@@ -33,6 +33,31 @@ class Aio(unittest.IsolatedAsyncioTestCase):
     def rows(self):
         return dict(self.db.snapshot().scan(self.table))
 
+    async def test_a_commit_beside_a_task_that_has_yet_to_write_is_refused(self):
+        async def credit(txn):
+            await asyncio.sleep(3600)
+            txn.put(self.table, b"credit", b"")
+
+        async def commit_plainly(txn):
+            txn.commit()
+
+        for begin in self.db.begin, lambda: self.db.blocking.begin().__enter__():
+            for commit in self.db.commit, commit_plainly:
+                txn = begin()
+                txn.put(self.table, b"debit", b"")
+                task = await self.start(credit(txn))
+                with self.assertRaisesRegex(TypeError, "has not finished"):
+                    await commit(txn)
+                task.cancel()
+        self.assertEqual(self.rows(), {})
+
+    async def test_another_task_or_thread_may_commit_for_the_one_that_began(self):
+        for commit in self.db.commit, lambda txn: asyncio.to_thread(txn.commit):
+            with self.db.begin() as txn:
+                txn.add(self.table, b"count", 1)
+                await asyncio.create_task(commit(txn))
+        self.assertEqual(int.from_bytes(self.rows()[b"count"], "little"), 2)
+
     async def start(self, call):
         task = asyncio.create_task(call)
         await asyncio.sleep(0)

@@ -127,7 +127,7 @@ class Database:
     def begin(self) -> wharf.Transaction:
         """A transaction that may span awaits. Pass it to `commit`, and run it again on ConflictError."""
         self._settle_doubts()
-        return self.blocking.begin_durable()
+        return self.blocking.begin_durable().__enter__()  # which watches the work that this task starts
 
     async def table(self, name: str) -> wharf.Table:
         """The table of that name, created if there is none and the handle can write."""
@@ -163,6 +163,7 @@ class Database:
 
     async def commit(self, txn: wharf.Transaction) -> None:
         """Commit a transaction from `begin`, durably."""
+        txn._prepare_commit()
         try:
             await self._commit(lambda _: (None, txn.commit_deferred()), has_body=False)
         except wharf.BusyError:
