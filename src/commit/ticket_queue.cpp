@@ -52,8 +52,13 @@ void TicketQueue::await(const Deadline& deadline) {
     waiter.sleep(ticket_patience + static_cast<Nanos>(checksum(bytes_of(platform::now()), place_) % spread),
                  share);
     was_moving_ = places_ahead() < ahead;
-    if (places_ahead() != 0 && is_first_to_see_standstill()) write_off_the_front();
+    if (is_admitted()) return;
   }
+}
+
+bool TicketQueue::is_admitted() const {
+  if (places_ahead() != 0 && is_first_to_see_standstill()) write_off_the_front();
+  return places_ahead() == 0;
 }
 
 // Each time namespace has its own monotonic clock, but all share the date.

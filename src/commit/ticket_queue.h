@@ -22,7 +22,8 @@ class TicketQueue {
   [[nodiscard]] bool enter(uint64_t window = admitted_max);
   // It gives up the wait, and goes ahead, after half of the time that is left.
   void await(const Deadline& deadline);
-  void leave() noexcept;  // it need not have entered
+  bool is_admitted() const;  // the same for one who cannot sleep, and asks again and again
+  void leave() noexcept;     // it need not have entered
   bool has_entered() const { return ticket_.has_value(); }
 
  private:

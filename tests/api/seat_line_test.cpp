@@ -4,7 +4,7 @@
 #include <chrono>
 
 #include "api/fixture.h"
-#include "commit/ticket_queue.h"
+#include "txn/locks/lock_holder.h"
 
 namespace wharf::test {
 namespace {
@@ -48,6 +48,25 @@ TEST_F(SeatLine, ANewcomerQueuesBehindWaitersButPassesThoseWhoHaveStopped) {
   bool has_waited = false;
   EXPECT_TRUE(gets_seat(Deadline::forever, [&] { return has_waited = true, false; }));
   EXPECT_TRUE(has_waited);
+}
+
+TEST_F(SeatLine, AStandbysTransactionStandsInItForAsLongAsOthersGetSeats) {
+  std::vector<txn::Lock> wanted{txn::Lock()};
+  txn::LockHolder proxy(locks_, wanted);
+  const txn::LockHolder::MoreTime no_more;
+  proxy.ask({.is_writer = true, .wait_min = Deadline::forever}, 0, no_more);
+  const platform::Nanos until = platform::now() + 2 * txn::LockHolder::doubtful_wait_max;
+  while (platform::now() < until) {
+    locks_.line().seated.fetch_add(1);
+    ASSERT_FALSE(proxy.poll());
+  }
+  const TicketQueue queue(locks_.region(), locks_.line().queue);
+  EXPECT_EQ(queue.length(), 1);
+  for (const txn::LockTable::Place place : taken_) locks_.vacate(place);
+  EXPECT_TRUE(proxy.poll());
+  EXPECT_FALSE(proxy.has_given_up());
+  EXPECT_EQ(queue.length(), 0);
+  proxy.release();
 }
 
 }  // namespace

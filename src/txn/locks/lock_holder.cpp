@@ -7,7 +7,6 @@
 #include "base/hooks.h"
 #include "base/scope_exit.h"
 #include "shared/spinner.h"
-#include "txn/locks/seat_line.h"
 
 namespace wharf::txn {
 namespace {
@@ -445,17 +444,22 @@ void LockHolder::ask(const Terms& terms, uint32_t preferred_seat, const MoreTime
 // It has as much time as for a holder that is running.
 void LockHolder::take_seat(bool may_wait) {
   place_.reset();
-  if (!may_wait || has_given_up_) {
-    place_ = table_.sit(preferred_seat_);
-    has_given_up_ = has_given_up_ || (!place_ && patience().waited() >= doubtful_wait_max);
-    return;
-  }
-  place_ = await_seat(table_, preferred_seat_, doubtful_wait_max, [this] {
+  const auto is_out_of_time = [this] {
     Patience& waiting = patience();
     if (terms_.may_only_read) return waiting.waited() >= doubtful_wait_max;
     return waiting.waited() >= terms_.wait_min && waiting.granted.passed();
-  });
-  has_given_up_ = !place_;
+  };
+  if (has_given_up_) {
+    place_ = table_.sit(preferred_seat_);
+  } else if (may_wait) {
+    place_ = await_seat(table_, preferred_seat_, doubtful_wait_max, is_out_of_time);
+    has_given_up_ = !place_;
+  } else {
+    SeatRequest& request = seat_request_ ? *seat_request_ : seat_request_.emplace(table_);
+    place_ = request.poll(preferred_seat_);
+    has_given_up_ = !place_ && (request.standstill() >= doubtful_wait_max || is_out_of_time());
+    if (place_ || has_given_up_) seat_request_.reset();
+  }
 }
 
 bool LockHolder::try_grant(bool may_wait) {

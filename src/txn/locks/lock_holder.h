@@ -14,7 +14,7 @@
 
 #include "shared/deadline.h"
 #include "shared/sighting.h"
-#include "txn/locks/lock_table.h"
+#include "txn/locks/seat_line.h"
 
 namespace wharf::txn {
 
@@ -135,7 +135,8 @@ class LockHolder {
   Reach reach_;
   uint64_t closed_at_ = 0;
   std::optional<Patience> patience_;
-  std::optional<Obstacle> obstacle_;  // none if it waits for a seat
+  std::optional<SeatRequest> seat_request_;  // while `poll` waits for one
+  std::optional<Obstacle> obstacle_;         // none if it waits for a seat
 };
 
 }  // namespace wharf::txn

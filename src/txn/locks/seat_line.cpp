@@ -2,9 +2,7 @@
 
 #include "base/hooks.h"
 #include "base/scope_exit.h"
-#include "commit/ticket_queue.h"
 #include "shared/backoff.h"
-#include "shared/sighting.h"
 
 namespace wharf::txn {
 namespace {
@@ -36,6 +34,23 @@ std::optional<LockTable::Place> await_seat(const LockTable& table, uint32_t pref
     if (const auto place = table.sit(preferred)) return line.seated.fetch_add(1), place;
     if (deadline.interrupted()) return std::nullopt;
   }
+}
+
+SeatRequest::SeatRequest(const LockTable& table)
+    : table_(table), queue_(table.region(), table.line().queue) {}
+
+std::optional<LockTable::Place> SeatRequest::poll(uint32_t preferred) {
+  if (!queue_.has_entered()) {
+    if (const auto place = queue_.length() == 0 ? table_.sit(preferred) : std::nullopt) return place;
+    std::ignore = queue_.enter(lookers_max);
+  }
+  const auto place = queue_.is_admitted() ? table_.sit(preferred) : std::nullopt;
+  if (place) table_.line().seated.fetch_add(1);
+  return place;
+}
+
+platform::Nanos SeatRequest::standstill() {
+  return standstill_.unchanged_for(table_.line().seated.load(), platform::now());
 }
 
 }  // namespace wharf::txn
