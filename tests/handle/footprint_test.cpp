@@ -217,5 +217,39 @@ TEST_F(Footprint, AHandleThatDoesNotCommitLeavesALateSweepAlone) {
   EXPECT_EQ(fence.load(), fence_before);
 }
 
+TEST_F(Footprint, InALargeCrowdALateSweepTakesPrecedence) {
+  bool is_privileged = false;
+  {
+    const platform::Thread asker([&] { is_privileged = platform::take_precedence(); });
+  }
+  if (!is_privileged) GTEST_SKIP() << "this process may not lower a niceness";
+  test::Child child([&] {
+    std::atomic<bool> is_held = false, may_go_on = false;
+    std::atomic<int> niceness = 0;
+    instrumented::on_step([&](std::string_view step) {
+      if (step == "sweep.has_precedence") niceness = getpriority(PRIO_PROCESS, gettid());
+      if (step != "sweep.rests") return;
+      is_held = true;
+      may_go_on.wait(false);
+    });
+    const Options options{.log_bytes_max = 32 << 20,
+                          .geometry = {.segment_bytes = 256 << 10, .checkpoint_bytes = 2 << 20}};
+    Database database = Database::open(path_, options);
+    const Handle looker(path_, options);
+    std::deque<OwnSlot> crowd;
+    while (crowd.size() < 1000) crowd.emplace_back(looker.log().region());
+    for (int row = 0; !is_held || pace(current_load(looker.log())).delay == 0; ++row) {
+      database.update([&](Transaction& transaction) {
+        transaction.put(transaction.create_table("t"), concat(row % 1000),
+                        std::string(10'000, static_cast<char>('a' + row % 26)));
+      });
+    }
+    may_go_on = true;
+    may_go_on.notify_all();
+    EXPECT_TRUE(test::eventually([&] { return niceness < 0; }));
+  });
+  EXPECT_TRUE(child.succeeds()) << child.ending();
+}
+
 }  // namespace
 }  // namespace wharf
