@@ -112,13 +112,18 @@ std::string announce_fork(const Target& target, const Enrolment& forked) {
 std::string greet_peers(const Relay& relay, const std::function<void()>& meanwhile) {
   const RelayOptions& options = relay.options();
   std::set<std::string> addresses(options.join.begin(), options.join.end());
+  std::set<std::string> removed;
   nlohmann::json json{{"greetings", nlohmann::json::array()}};
   if (const Record* record = relay.record(); record != nullptr && !record->peers.empty()) {
-    for (const auto& [name, peer] : record->peers) addresses.insert(peer.address);
+    removed = addresses;
+    for (const auto& [name, peer] : record->peers) {
+      addresses.insert(peer.address);
+      removed.erase(peer.address);
+    }
     json["record"] = encode_record(*record);
   }
   addresses.erase(options.address);
-  for (auto [address, theirs] : greet_before_promotion(options, addresses, meanwhile)) {
+  for (auto [address, theirs] : greet_before_promotion(options, addresses, removed, meanwhile)) {
     // A relay that has yet to take up etcd also tells of terms that it has only heard of.
     if (theirs.etcd.empty()) theirs.last_term = theirs.standing.number == 0 ? 0 : theirs.standing.term;
     if (theirs.from == options.name) continue;

@@ -23,7 +23,8 @@ bool may_have_record(const EtcdOptions& etcd, const RelayOptions& options) try {
 
 enum class Purpose { find_quorum, find_twin, found_quorum, promote, replace };
 
-std::optional<Greeting> greet(const RelayOptions& options, const std::string& address, Purpose purpose) {
+std::optional<Greeting> greet(const RelayOptions& options, const std::string& address, Purpose purpose,
+                              bool was_removed = false) {
   std::signal(SIGPIPE, SIG_IGN);
   const TlsContext tls(read_key_file(options.key_file));
   const Greeting ours{.database = options.database,
@@ -65,7 +66,7 @@ std::optional<Greeting> greet(const RelayOptions& options, const std::string& ad
       if (purpose == Purpose::found_quorum) end = std::min(end, steady_now() + options.settings.heartbeat);
       if (failure.starts_with(lacks_the_key) && ++wrong_keys >= tls.keys.size()) {
         if (purpose == Purpose::find_twin) throw Refused(failure.insert(0, address + ": "));
-        if (promotes)
+        if (promotes && !was_removed && dynamic_cast<const NoRelay*>(&refused) == nullptr)
           throw Refused("a relay with another key is still there, at " + address +
                         ", and may be the primary; give both hosts the cluster's key, or stop that relay");
       }
@@ -100,13 +101,15 @@ bool finds_twin(const RelayOptions& options, const std::string& address) {
 
 std::map<std::string, Greeting> greet_before_promotion(RelayOptions options,
                                                        const std::set<std::string>& addresses,
+                                                       const std::set<std::string>& removed,
                                                        const std::function<void()>& meanwhile,
                                                        bool outlasts_a_lease) {
   options.log = [](const std::string& /*line*/) {};
   std::map<std::string, std::future<std::optional<Greeting>>> answers;
   for (const std::string& address : addresses)
-    answers[address] = std::async(std::launch::async, greet, options, address,
-                                  outlasts_a_lease ? Purpose::replace : Purpose::promote);
+    answers[address] =
+        std::async(std::launch::async, greet, options, address,
+                   outlasts_a_lease ? Purpose::replace : Purpose::promote, removed.contains(address));
   std::map<std::string, Greeting> greetings;
   for (auto& [address, answer] : answers) {
     while (answer.wait_for(Time()) != std::future_status::ready) meanwhile();

@@ -19,9 +19,11 @@ void check_no_peer_has_a_quorum(const RelayOptions& options);
 bool finds_twin(const RelayOptions& options, const std::string& address);
 // Greets them all at once, and gives the answers by address. Throws Refused if a host has another release or key, and so cannot say whether
 // it has a primary. `meanwhile` is called again and again until then. With `outlasts_a_lease`, a host counts as silent only once it has
-// been asked without a break for longer than a lagging primary's lease, even if it refuses connections.
+// been asked without a break for longer than a lagging primary's lease, even if it refuses connections. At the addresses of `removed` hosts, another
+// key counts as silence, since a new key is how such a host is shut out.
 std::map<std::string, Greeting> greet_before_promotion(RelayOptions options,
                                                        const std::set<std::string>& addresses,
+                                                       const std::set<std::string>& removed,
                                                        const std::function<void()>& meanwhile,
                                                        bool outlasts_a_lease = false);
 std::string is_in_unlisted_quorum(const Name& peer);  // for the operator

@@ -21,7 +21,7 @@ PromotionRollCall::PromotionRollCall(RelayOptions own, std::set<std::string> add
 std::vector<Answer> PromotionRollCall::ask() {
   const Time asked_at = steady_now();
   const std::map<std::string, Greeting> greetings =
-      greet_before_promotion(own_, addresses_, meanwhile_, accepts_loss_);
+      greet_before_promotion(own_, addresses_, removed_, meanwhile_, accepts_loss_);
   answered_.clear();
   std::vector<Answer> answers;
   for (const auto& [address, theirs] : greetings) {
@@ -35,6 +35,12 @@ std::vector<Answer> PromotionRollCall::ask() {
 
 platform::Nanos PromotionRollCall::take(LaggingHost& host,
                                         const std::function<void(bool)>& show_as_candidate) {
+  const HostList list = host.hosts();
+  removed_.clear();
+  for (const ListedHost& each : list.hosts) removed_.insert(each.address);
+  for (const ListedHost& each : list.hosts) {
+    if (!each.is_lost()) removed_.erase(each.address);
+  }
   std::optional<Time> deadline;
   if (!accepts_loss_) deadline = steady_now() + planned_patience;
   bool is_shown = true;

@@ -25,6 +25,7 @@ class PromotionRollCall {
   const std::set<std::string> all_addresses_;
   std::set<std::string> addresses_ = all_addresses_;
   std::set<std::string> answered_;  // in the last round
+  std::set<std::string> removed_;   // those that only removed hosts have had
   bool accepts_loss_;
   std::function<void()> meanwhile_;
 };

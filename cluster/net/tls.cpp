@@ -206,6 +206,8 @@ uint64_t TlsStream::bytes_on_machine() const {
 
 int TlsStream::outcome_of(int result) const {
   const int outcome = SSL_get_error(ssl_.get(), result);
+  if (outcome == SSL_ERROR_SSL && ERR_GET_REASON(ERR_peek_error()) == SSL_R_CERTIFICATE_VERIFY_FAILED)
+    throw NoRelay(tls_failure().what());
   if (outcome == SSL_ERROR_SSL) throw tls_failure();
   if (outcome == SSL_ERROR_SYSCALL) refuse_with_errno("reach it");
   return outcome;

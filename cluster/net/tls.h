@@ -15,6 +15,11 @@ namespace wharf::cluster {
 // How the refusal of a peer with another key begins.
 inline constexpr const char* lacks_the_key = "it does not have this cluster's key";
 
+// Such a refusal, of a peer that shows a certificate instead. No relay does.
+struct NoRelay : Refused {
+  using Refused::Refused;
+};
+
 using Key = std::array<unsigned char, 32>;
 
 using Keys = std::vector<Key>;  // at least one

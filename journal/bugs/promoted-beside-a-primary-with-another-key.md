@@ -8,6 +8,9 @@
 
 **Fix.** Once a host has refused every key, the promotion is refused, as beside another release. That holds for a quorum's forced promotion too.
 
-**Cost.** A standby with the wrong key, or any server of TLS at a lost host's address, now holds up a forced promotion until it is stopped or cannot be reached.
+The first fix was too wide, as the next tester showed. It also refused beside a removed host that a new key had shut out, and beside any server of TLS at a lost host's address, and then nobody could be promoted.
+Both count as silent again. A relay never shows a certificate, and no primary waits for a removed host.
 
-**Tests.** `Promotion.IsRefusedBesideAPrimaryThatHasAnotherKey`. Seven older tests had cut a host off by giving it another key. They keep their assertions, and its connections now fail too (`Site::start_cut_off`).
+**Cost.** A standby with the wrong key, or another cluster's relay at a lost host's address, now holds up a forced promotion until it is stopped or cannot be reached.
+
+**Tests.** `Promotion.IsRefusedBesideAPrimaryThatHasAnotherKey`, `.GoesOnBesideARemovedHost…` and `.GoesOnThoughAServerWithACertificate…`. Seven older tests had cut a host off by giving it another key. They keep their assertions, and its connections now fail too (`Site::start_cut_off`).

@@ -399,6 +399,29 @@ TEST_F(Promotion, IsRefusedBesideAPrimaryThatHasAnotherKey) {
   EXPECT_FALSE(glance_at(b_.path()).confirms_alone);
 }
 
+TEST_F(Promotion, GoesOnBesideARemovedHostThatANewKeyShutsOut) {
+  c_.stop();
+  await("c to be removed", [&] { return a_.command({"remove", "c"}).status == 0; });
+  create_key_file(directory_.file("old key"));
+  c_.use_key(directory_.file("old key"));
+  c_.start();
+  c_.await_status(1, "does not have this cluster's key");
+  await("a demotion", [&] { return a_.command({"demote", "--to", "b"}).status == 0; });
+  b_.expect_command({"promote", "--accept-loss"}, 0, "is the primary now");
+}
+
+TEST_F(Promotion, GoesOnThoughAServerWithACertificateHasALostHostsAddress) {
+  for (Site* host : {&a_, &c_}) host->kill();
+  const Certificate certificate;
+  const std::string log = directory_.file("server"), address = "127.0.0.1:" + Address(a_.address()).port;
+  const wharf::test::Process server([&] {
+    execute_into(log, {"openssl", "s_server", "-www", "-accept", address, "-cert", certificate.file(), "-key",
+                       certificate.key_file()});
+  });
+  b_.await_status(1, "certificate verify failed");
+  b_.expect_command({"promote", "--accept-loss"}, 0, "is the primary now");
+}
+
 TEST_F(Promotion, APlannedOneNeedsEveryHostsAnswer) {
   await("a demotion", [&] { return a_.command({"demote", "--to", "b"}).status == 0; });
   for (Site* host : {&a_, &b_}) host->kill();
