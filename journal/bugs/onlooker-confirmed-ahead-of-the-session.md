@@ -13,7 +13,8 @@
 | Let a snapshot wait for a flush that is under way | Readers would wait for a paused flusher |
 | **A second note, after the position has risen** | Chosen. `wait`, `poll` and `holds` of an onlooker go by it |
 
-**Cost.** One more store to the note's mapping in each flush, which is a write call in a handle's first 64. If a flusher dies between the two steps, an onlooker confirms that commit only after the next flush, or once the session has ended.
+**Cost.** One more store to the note's mapping in each flush, which is a write call in a handle's first 64. If a flusher dies between the two steps, any handle's upkeep mends the note within a second or so. The first version lacked that, and a tester's onlooker then waited without end, as `Onlooker.ConfirmsACommitWhoseFlusherDiedBeforeItsLastNote` shows.
+Processes of 0.9.1 do not write that note, so the two releases refuse each other.
 A session that cannot write the note behaves as before. An onlooker's snapshots can still be ahead, as the promises say, since they must have every commit that has returned and may wait for no paused flusher.
 
 **Tests.** `Onlooker.ConfirmsNoCommitThatAMembersSnapshotWouldLack`. The simulator now counts an onlooker's confirmation as a return, and catches `onlooker_confirms_before_session` in 16 seeds.

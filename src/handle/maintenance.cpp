@@ -6,6 +6,7 @@
 #include "files/archive_status.h"
 #include "files/overwriting.h"
 #include "log/flusher.h"
+#include "log/witness.h"
 #include "platform/trust.h"
 #include "read/sector_checksums.h"
 #include "read/wide_area.h"
@@ -186,6 +187,8 @@ bool Maintenance::tend() {
   files_.errors().attempt("memory.trim", [&] { give_back_checksum_sets(); });
   bool more = false;
   files_.errors().attempt("flush.background", [&] { more = flush_what_is_left(); });
+  if (log_.note() != nullptr)
+    files_.errors().attempt("note.write", [&] { mend_published(region_, *log_.note()); });
   files_.errors().attempt("upkeep.files", [&] {
     check_not_overwritten(region_, files_);
     const std::optional<FileHeader> header = read_file_header(files_.main());

@@ -27,6 +27,15 @@ uint64_t write_published(const Region& region, platform::StartWriter& note) {
   }
 }
 
+void mend_published(const Region& region, const platform::File& note) {
+  Published found;
+  note.read(Published::offset, mutable_bytes_of(found));
+  if (found.durable_in == 0 || found.commit >= region->flush.durable.point().commit) return;
+  reached("tend.mends_published_note");
+  platform::StartWriter writer(note, Published::offset);
+  write_published(region, writer);
+}
+
 void write_witness(const Region& region, platform::StartWriter& note) {
   const auto write = [&](LogPosition synced) {
     const Witness witness{synced, region->flush.durable_in.load()};

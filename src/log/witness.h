@@ -27,6 +27,8 @@ struct Published {
 
 // For a flusher, before its first write to that log and after it has raised `durable`. Returns `durable_in`.
 uint64_t write_published(const Region& region, platform::StartWriter& note);
+void mend_published(const Region& region,
+                    const platform::File& note);  // if a flusher has died before it wrote that
 
 // These are for a flusher, after it has raised `synced` and before it raises `durable`. The first is false if `write` fails.
 bool note_synced_end(const Region& region, const std::function<void(LogPosition)>& write);

@@ -279,6 +279,22 @@ TEST_F(Onlooker, ConfirmsNoCommitThatAMembersSnapshotWouldLack) {
   }
 }
 
+TEST_F(Onlooker, ConfirmsACommitWhoseFlusherDiedBeforeItsLastNote) {
+  Database member = writer(), reader = onlooker();
+  put_rows(member, "t", {{"marks", "the file in use"}});
+  Child flusher([&] {
+    static std::atomic<bool> has_published;
+    instrumented::on_step([](std::string_view reached) {
+      if (reached == "flush.before_publish") has_published = true;
+      if (reached == "flush.before_published_note" && has_published) raise(SIGSTOP);
+    });
+    put_rows(writer(), "t", {{"key", "new"}});
+  });
+  ASSERT_TRUE(flusher.stops());
+  flusher.kill();
+  EXPECT_TRUE(reader.holds(member.snapshot().point()));
+}
+
 TEST_F(Onlooker, ConfirmsTicketsAndHearsOfChanges) {
   Database reader = onlooker(), database = writer();
   const Table table = reader.table("t");
