@@ -213,15 +213,10 @@ std::vector<End> unreplaced_among(Catalog& catalog, const std::vector<End>& ends
   }
   std::vector<End> latest;
   for (Stretch& stretch : stretches) {
-    // A primary that was replaced may go on for a while, and its clock may be ahead. It has returned for good only if all
-    // that the archive has of it came later.
-    const auto was_replaced = [&](const Stretch& other) {
-      return other.first_serial <= stretch.end.serial && other.source.name.id == stretch.source.name.id &&
-             reigns.has_replaced(stretch, other);
-    };
+    // A primary that was replaced may go on for long, and its clock may be ahead. Only a new promotion makes it a successor.
     const auto replaces_it = [&](Stretch& other) {
       return &other != &stretch && takes_place_of(catalog, other, stretch, stretches, needed) &&
-             !was_replaced(other);
+             !reigns.has_replaced(stretch, other);
     };
     if (std::none_of(stretches.rbegin(), stretches.rend(), replaces_it)) latest.push_back(stretch.end);
   }

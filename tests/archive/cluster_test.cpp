@@ -136,6 +136,10 @@ TEST_F(ClusterArchive, TakesNoReplacedPrimaryForItsSuccessorsSuccessor) {
     put_object(*store, spelled(YieldName{reign.epoch, {status.figures.last.number, status.last_digest}}), {});
   expect_command(restoring("latest"), 2, newest.point);
   expect_command({"archive", "prune", place_, "--keep", "0s"}, 0, "2 histories");
+  write();
+  take_base();
+  expect_command({"archive", "prune", place_, "--keep", "0s"}, 0, "2 histories");
+  expect_command(restoring("latest"), 2, newest.point);
   expect_restores(newest.point, newest);
 }
 
