@@ -40,7 +40,7 @@ A block may span awaits, so the coroutines that its thread makes are not all its
 | | **Refuse it if the frame is discarding a call's result** | Chosen. That is the slip of calling a generator as a plain function |
 
 A tester then hid the transaction in nine ways, since the search knew containers by a list of exact types, passed over large ones, and entered no special method. It now enters every object of the modules that make containers, iterators and wrappers,
-with their subclasses. To enter every object of Python's own would refuse sound work, since a future, a logger or an exception leads to the block's own frame. An assignment excuses a name only in work that begins a transaction, and never in a constructor.
+with their subclasses. To enter every object of Python's own would refuse sound work, since a future, a logger or an exception leads to the block's own frame. To enter every special method was wrong too: a class's `__enter__` then excused all work that held it, and a data class's `__repr__` accused all. Only those for calls, items and iteration are entered. An assignment excuses a name only in work that begins a transaction, and never in a constructor.
 
 The first search skipped objects that the collector does not track. Those include a suspended frame, and a dictionary that holds only a transaction. The tests passed on Python 3.10, 3.11 and 3.13.
 
@@ -56,11 +56,13 @@ The first search skipped objects that the collector does not track. Those includ
 | | **Wait a second, and refuse unless it has succeeded** | Chosen. The transaction is still open meanwhile, so it has all of the writes or none |
 
 Importing the pools with the package would double its time, so they are wrapped once the program has imported `concurrent.futures`. A pool is missed in the very body that first imports that.
+A tester found that the first version broke every thread under a tracing library that wraps `run` too, and missed a `submit` that had been bound earlier. So `run` stays a method, and the pools' work items are wrapped in the place of `submit`.
+To search a thread's frames would find what it has taken from a queue, but a worker keeps its last job in a variable, so sound bodies would be refused.
 A future that is done is forgotten, so a long transaction that feeds a pool keeps no arguments.
 
 ## What is still not refused
 
 - **A generator that is kept for a while, and dropped before it begins.** [That cannot be told from sound code](limits.md#a-python-body-leaves-work-that-never-runs).
-- **The queue of an older thread, a callback of another thread's event loop or of one such as uvloop, or work that finds the transaction by a name that it computes.** Such work gets an error when it uses the transaction.
+- **A queue that a thread reads, a callback of another thread's event loop or of one such as uvloop, or work that finds the transaction by a name that it computes.** Such work gets an error when it uses the transaction.
 
 A block is also refused for any new task that has the transaction in a context variable, even one that never reads it. A needless refusal loses nothing.

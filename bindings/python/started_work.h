@@ -2,7 +2,7 @@
 //
 // While either runs, a context variable holds a *token* of its transaction. Every task and callback inherits the context in which it is made,
 // so those that have the token were started there. A token that nothing else holds proves that none is left.
-// Threads and pools pass on no context, so `Thread.start` and `ThreadPoolExecutor.submit` tell the transactions whose tokens they see.
+// Threads and pools pass on no context, so `Thread.start` and the items of a `ThreadPoolExecutor` tell the transactions whose tokens they see.
 #pragma once
 
 #include "python/objects.h"

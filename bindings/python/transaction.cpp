@@ -127,10 +127,9 @@ void refuse_unfinished_work(PyObject& object) {
   constexpr Py_ssize_t callers_references = 2;
   end_watch(&object);
   try {
-    if (self.writer != nullptr && Py_REFCNT(&object) > callers_references) {
-      refuse_queued_work(&object);
-      refuse_started_work(&object);
-    }
+    if (self.writer == nullptr) return;
+    if (Py_REFCNT(&object) > callers_references) refuse_queued_work(&object);
+    refuse_started_work(&object);
   } catch (const Raised&) {
     close(self);
     throw;

@@ -5,6 +5,7 @@ import collections
 import contextlib
 import contextvars
 import cProfile
+import dataclasses
 import functools
 import gc
 import io
@@ -434,6 +435,7 @@ class Bodies(DatabaseTest):
     def test_work_that_is_left_to_other_threads_is_refused(self) -> None:
         may_go_on, store = threading.Event(), types.SimpleNamespace()
         pool = ThreadPoolExecutor(1)
+        variable: contextvars.ContextVar[wharf.Transaction] = contextvars.ContextVar("txn")
         self.addCleanup(pool.shutdown)
         self.addCleanup(may_go_on.set)
 
@@ -456,7 +458,18 @@ class Bodies(DatabaseTest):
             self.addCleanup(later.cancel)
             later.start()
 
+        def by_context(txn: wharf.Transaction) -> None:
+            before = variable.set(txn)
+            run = contextvars.copy_context().run
+            threading.Thread(target=run, args=[lambda: credit(variable.get())]).start()
+            variable.reset(before)
+
+        warm = ThreadPoolExecutor(1)
+        self.addCleanup(warm.shutdown)
+        warm.submit(int).result()
         ends: list[Callable[[wharf.Transaction], object]] = [
+            by_context,
+            lambda txn: warm.submit(lambda: pool.submit(credit, txn)).result(),
             lambda txn: threading.Thread(target=credit, args=[txn]).start(),
             lambda txn: Worker().start(),
             timer,
@@ -481,6 +494,18 @@ class Bodies(DatabaseTest):
                         body(end, txn)
         self.assertEqual(self.rows(), {})
 
+    def test_a_block_is_checked_though_only_its_own_variable_holds_the_transaction(self) -> None:
+        def fail() -> None:
+            raise LookupError(txn.get(self.table, b"credit"))
+
+        with mock.patch("threading.excepthook", lambda _: None):
+            with self.assertRaisesRegex(TypeError, "has not finished"), self.db.begin() as txn:
+                txn.put(self.table, b"debit", b"")
+                thread = threading.Thread(target=fail)
+                thread.start()
+                thread.join()
+        self.assertEqual(self.rows(), {})
+
     def test_other_threads_may_do_part_of_the_work_or_other_work(self) -> None:
         may_go_on = threading.Event()
         self.addCleanup(may_go_on.set)
@@ -493,6 +518,9 @@ class Bodies(DatabaseTest):
         def body(txn: wharf.Transaction) -> None:
             has_written = threading.Event()
             threading.Thread(target=may_go_on.wait).start()
+            leaver = threading.Thread(target=sys.exit, args=[txn])
+            leaver.start()
+            leaver.join()
             with ThreadPoolExecutor(1) as pool:
                 pool.submit(txn.put, self.table, b"pool", b"").result()
                 self.assertIsInstance(pool.submit(txn.put).exception(), TypeError)
@@ -502,6 +530,60 @@ class Bodies(DatabaseTest):
         with mock.patch("wharf._threads._PATIENCE_SECONDS", 3600):
             self.db.update(body)
         self.assertEqual(self.rows(), {b"pool": b"", b"thread": b""})
+
+    def test_threads_and_pools_that_were_wrapped_or_bound_earlier_are_watched_too(self) -> None:
+        program = """if True:
+            import concurrent.futures, sys, threading
+            submit, start = concurrent.futures.ThreadPoolExecutor().submit, threading.Thread.start
+            def start_traced(thread):
+                run = getattr(thread.run, "__func__", thread.run)
+                thread.run = lambda: run(thread)
+                start(thread)
+            threading.Thread.start = start_traced
+            import wharf
+            db, may_end = wharf.open(sys.argv[1]), threading.Event()
+            db.update(lambda txn: submit(int).result(60))
+            try:
+                db.update(lambda txn: submit(lambda _: may_end.wait(), txn) and None)
+                sys.exit("it was not refused")
+            except TypeError:
+                pass
+            finally:
+                may_end.set()"""
+        subprocess.run([sys.executable, "-c", program, self.path], check=True)
+
+    def test_methods_that_the_work_never_calls_neither_excuse_nor_accuse_it(self) -> None:
+        db, table = self.db, self.table
+
+        @dataclasses.dataclass
+        class Unit:
+            txn: typing.Any = None
+
+            def __enter__(self) -> "Unit":
+                self.txn = db.begin().__enter__()
+                return self
+
+            def __exit__(self, *failure: object) -> None:
+                self.txn.__exit__(*failure)
+
+            async def credit(self) -> None:
+                self.txn.put(table, b"credit", b"")
+
+            async def mail(self) -> None:
+                pass
+
+        async def main() -> None:
+            with self.assertRaisesRegex(TypeError, "has not finished"), Unit() as unit:
+                unit.txn.put(table, b"debit", b"")
+                credit = asyncio.create_task(unit.credit())
+            credit.cancel()
+            with Unit() as unit:
+                unit.txn.put(table, b"sound", b"")
+                mail = asyncio.create_task(unit.mail())
+            await mail
+
+        asyncio.run(main())
+        self.assertEqual(self.rows(), {b"sound": b""})
 
     def test_a_block_may_start_work_that_only_shares_its_globals_or_an_object(self) -> None:
         program = """if True:

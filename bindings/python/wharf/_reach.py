@@ -8,9 +8,10 @@ import gc
 import inspect
 import sys
 import threading
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from types import AsyncGeneratorType, CodeType, CoroutineType, FrameType, FunctionType, GeneratorType
-from types import GetSetDescriptorType, MemberDescriptorType, ModuleType, SimpleNamespace, TracebackType
+from types import GetSetDescriptorType, MemberDescriptorType, MethodType, ModuleType, SimpleNamespace
+from types import TracebackType
 from typing import Any
 
 _MAY_HOLD_OTHERS = 1 << 14  # Py_TPFLAGS_HAVE_GC
@@ -22,6 +23,11 @@ _MODULES_OF_HOLDERS = {
     "asyncio.queues",
 }
 _NO_HOLDERS = (BaseException, type, ModuleType)  # an exception leads to the frame of the block
+# Python calls these without naming them. Others, such as `__repr__`, name what work does not use.
+_UNNAMED_CALLS = {
+    "__call__", "__getitem__", "__setitem__", "__delitem__", "__getattr__", "__iadd__",
+    "__iter__", "__next__", "__aiter__", "__anext__", "__await__",
+}
 _WAYS_TO_BEGIN = {"begin", "begin_exclusive", "update", "update_deferred", "update_many"}
 
 
@@ -85,7 +91,7 @@ def _or_none(getter, holder):
 class _Search:
     def __init__(self, txn: object, context: contextvars.Context) -> None:
         self.txn, self.context = txn, context
-        self.read, self.assigned = set[str](), set[str]()
+        self.read, self.assigned = set(_UNNAMED_CALLS), set[str]()
         self.found_as: set[str | None] = set()  # None if the work simply holds it
         self.unread: dict[object, list[object]] = {}  # attributes whose names no code has used yet
         self.seen: dict[int, object] = {}
@@ -141,9 +147,7 @@ class _Search:
             else:  # a list gives its items backwards
                 self.data += held[:_ITEMS_MAX] if isinstance(each, list) else held[-_ITEMS_MAX:]
         for name, value in _attributes_of(each):
-            # Python calls a special method without naming it.
-            is_special = type(value) is FunctionType and str(name).startswith("__")
-            if type(name) is str and (is_special or name in self.read):
+            if type(name) is str and name in self.read:
                 self.add([value], name)
             else:
                 self.unread.setdefault(name, []).append(value)
@@ -161,3 +165,22 @@ class _Search:
 def would_find(work: Iterable[object], txn: object, context: contextvars.Context) -> bool:
     """`work` has coroutines, generators, tracebacks, callables and arguments. It runs in that context."""
     return _Search(txn, context).finds(work)
+
+
+class Searches:
+    """The same for many calls. Those of one function share what has been searched in vain."""
+
+    def __init__(self, txn: object) -> None:
+        self.txn = txn
+        self.by_function: dict[object, _Search] = {}
+
+    def would_find(self, work: Sequence[Any], context: contextvars.Context) -> bool:
+        function = work[0].__func__ if type(work[0]) is MethodType else work[0]
+        function = function.__code__ if type(function) is FunctionType else object()
+        search = self.by_function.pop(function, None) or _Search(self.txn, context)
+        search.context = context
+        if search.finds(work):
+            return True
+        if not search.queue and not search.data and not search.found_as:
+            self.by_function[function] = search
+        return False

@@ -3,13 +3,15 @@
 import contextlib
 import contextvars
 import functools
+import importlib
 import threading
 import time
 from collections.abc import Callable
+from types import MethodType
 from typing import Any, NamedTuple
 
 from wharf._loose_ends import refuse
-from wharf._reach import would_find
+from wharf._reach import Searches
 from wharf._started_work import tokens
 
 # A thread may signal that it is done a moment before it ends.
@@ -20,6 +22,7 @@ class Handover(NamedTuple):
     parts: list[object]  # what it runs, with its arguments
     succeeds_within: Callable[[float], bool]
     is_settled: Callable[[], bool]  # the body could know how it has ended
+    context: contextvars.Context  # of whoever handed it over
 
 
 Handovers = dict[object, Handover]  # by thread or future
@@ -42,10 +45,11 @@ def _follow_thread(thread: threading.Thread, owners: list[Handovers]) -> None:
     """One that fails stays listed, since `join` does not tell the body of that."""
     run, inherited, has_succeeded = thread.run, tokens.get(), threading.Event()
 
-    def run_watched() -> None:
-        del vars(thread)["run"]
+    def run_watched(_: threading.Thread) -> None:
+        vars(thread).pop("run", None)
         tokens.set(inherited)
-        run()
+        with contextlib.suppress(SystemExit):
+            run()
         has_succeeded.set()
         _forget(thread, owners)
 
@@ -54,26 +58,33 @@ def _follow_thread(thread: threading.Thread, owners: list[Handovers]) -> None:
             thread.join(seconds)
         return has_succeeded.is_set()
 
+    parts = [run, thread, *vars(thread).values()]
     for handovers in owners:
-        handovers[thread] = Handover([run, *vars(thread).values()], succeeds_within, has_succeeded.is_set)
-    vars(thread)["run"] = run_watched
+        handovers[thread] = Handover(parts, succeeds_within, has_succeeded.is_set, contextvars.copy_context())
+    vars(thread)["run"] = MethodType(run_watched, thread)  # libraries that wrap it too expect a method
 
 
 def watch_pools(watched: Callable[[], list[Handovers]]) -> None:
     """No pool can be had once the program has confined itself, or Python has begun to exit."""
     with contextlib.suppress(ImportError, RuntimeError):
-        from concurrent.futures import ThreadPoolExecutor
+        pools: Any = importlib.import_module("concurrent.futures.thread")
 
-        submit = ThreadPoolExecutor.submit
+        # A program may have kept a pool's `submit` from before now, but that finds this class by its name.
+        class WatchedItem(pools._WorkItem):
+            def __init__(self, future: Any, *parts: object) -> None:
+                super().__init__(future, *parts)
+                self.wharf_tokens = tokens.get(())
+                if owners := watched():
+                    _follow_future(future, list(parts), owners)
 
-        @functools.wraps(submit)
-        def submit_watched(pool: ThreadPoolExecutor, /, *arguments: Any, **keywords: Any) -> Any:
-            future = submit(pool, *arguments, **keywords)
-            if owners := watched():
-                _follow_future(future, [*arguments, keywords], owners)
-            return future
+            def run(self, *arguments: object) -> None:
+                tokens.set(self.wharf_tokens)
+                try:
+                    super().run(*arguments)
+                finally:
+                    tokens.set(())
 
-        ThreadPoolExecutor.submit = submit_watched  # type: ignore[method-assign,assignment]
+        pools._WorkItem = WatchedItem
 
 
 def _follow_future(future: Any, parts: list[object], owners: list[Handovers]) -> None:
@@ -86,7 +97,7 @@ def _follow_future(future: Any, parts: list[object], owners: list[Handovers]) ->
         return False
 
     for handovers in owners:
-        handovers[future] = Handover(parts, succeeds_within, future.done)
+        handovers[future] = Handover(parts, succeeds_within, future.done, contextvars.copy_context())
     future.add_done_callback(lambda _: _forget(future, owners))
 
 
@@ -96,11 +107,11 @@ def _forget(work: object, owners: list[Handovers]) -> None:
 
 
 def refuse_unfinished(handovers: Handovers, txn: object) -> None:
-    deadline = time.monotonic() + _PATIENCE_SECONDS
+    deadline, searches = time.monotonic() + _PATIENCE_SECONDS, Searches(txn)
     while left := handovers.copy():  # those that are awaited may start others
         for work in left:
             handovers.pop(work, None)
         for work, handover in [(work, each) for work, each in left.items() if not each.is_settled()]:
-            is_part = would_find(handover.parts, txn, contextvars.copy_context())
+            is_part = searches.would_find(handover.parts, handover.context)
             if is_part and not handover.succeeds_within(max(0.0, deadline - time.monotonic())):
                 refuse(work)
