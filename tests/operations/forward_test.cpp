@@ -10,6 +10,7 @@
 #include "txn/forward/digest.h"
 #include "txn/forward/host_claims.h"
 #include "txn/forward/outbox.h"
+#include "txn/locks/lock_table.h"
 #include "wharf/feed.h"
 #include "wharf/interactive.h"
 
@@ -150,6 +151,30 @@ TEST_F(Forwarding, AStandbysLocksEndWithItsTransactionOrItsLink) {
   count_on_primary();
   EXPECT_EQ(error_of([&] { holder.commit(); }), Errc::conflict);
   EXPECT_EQ(get(standby()), "2");
+}
+
+// As in a container, whose processes the relay cannot see. So one that is idle is taken for paused.
+TEST_F(Forwarding, AnIdleWriterThatItsRelayCannotSeeLosesItsLocksToAWaiter) {
+  for (const bool will_show : {true, false}) {
+    instrumented::on_step(
+        [table = txn::LockTable(handle_of(standby()).log().region())](std::string_view step) {
+          if (step == "forward.before_post")
+            table.for_each_taken([&](uint32_t seat) { table.seat(seat).process_namespace.set(1); });
+        });
+    InteractiveTransaction holder(standby().begin_durable());
+    holder.mean_to_write();
+    increment(holder);
+    EXPECT_TRUE(holder.secure());
+    if (!will_show) holder.lock(table_, "another");
+    instrumented::on_step(nullptr);
+    std::atomic<bool> has_committed = false;
+    const std::jthread waiter([&] {
+      having_done(primary(), [&](Transaction& writes) { increment(writes); }).commit();
+      has_committed = true;
+    });
+    EXPECT_TRUE(eventually([&] { return has_committed.load(); }));
+    EXPECT_EQ(error_of([&] { holder.commit(); }), Errc::conflict);
+  }
 }
 
 TEST_F(Forwarding, AnInteractiveCommitWaitsForAnExclusiveTransactionOnlyWhileItIsGrantedTime) {

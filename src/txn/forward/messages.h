@@ -75,6 +75,8 @@ struct Wants {
   static constexpr MessageKind kind = MessageKind::wants;
   static constexpr uint16_t will_show = 1, is_writer = 2, may_only_read = 4, is_novice = 8,
                             is_out_of_time = 16;
+  static constexpr uint16_t is_hidden =
+      32;  // its relay sets this, and clears `is_writer`, if it could not see it paused
 
   uint64_t request = 0;
   uint32_t slot;

@@ -82,9 +82,17 @@ void RemoteLocks::release() noexcept {
   Outbox(table_.region()).tell_relay();
 }
 
-void LockWatch::note_sent(Bytes message) {
-  if (message.size() <= sizeof(Wants) || take<MessageKind>(message) != MessageKind::wants) return;
-  const uint64_t holder = take<Wants>(message).holder;
+// Only the primary knows whether anyone waits. So one that this relay cannot watch counts there as doubtful, like one that has only read.
+void LockWatch::note_sent(std::string& message) {
+  Bytes rest = message;
+  if (rest.size() <= sizeof(Wants) || take<MessageKind>(rest) != MessageKind::wants) return;
+  auto wants = take<Wants>(rest);
+  const uint64_t holder = wants.holder;
+  if (process_namespace_ == 0 ||
+      table_.seat(place_of_holder(holder).seat).process_namespace.get() != process_namespace_) {
+    wants.flags = static_cast<uint16_t>((wants.flags & ~Wants::is_writer) | Wants::is_hidden);
+    message = message_of(wants, rest);
+  }
   if (std::ranges::count(watched_, holder, &Watched::holder) == 0)
     watched_.push_back({holder, platform::now() + holder_probe_interval});
 }
@@ -135,6 +143,7 @@ void ProxyLocks::receive(Bytes wants) {
       proxy.locks.push_back(lock);
   }
   proxy.will_show = terms.will_show;
+  proxy.is_hidden = has(Wants::is_hidden);
   proxy.unsent = {.request = head.request, .slot = head.slot};
   // Local transactions prefer the first seats.
   proxy.holder.ask(terms, table_.seat_count() / 2 + seat, proxy.more_time);
@@ -154,6 +163,7 @@ bool ProxyLocks::poll(const std::function<void(const Verdict&)>& answer) {
       continue;
     }
     if (!proxy.will_show) proxy.holder.end_turn();
+    if (proxy.is_hidden) proxy.holder.set_busy(false);
     if (proxy.holder.has_given_up()) proxy.unsent->outcome = Outcome::lost;
     answer(*std::exchange(proxy.unsent, std::nullopt));
   }

@@ -43,7 +43,7 @@ class LockWatch {
  public:
   explicit LockWatch(const Region& region) : table_(region) {}
 
-  void note_sent(Bytes message);  // of any kind
+  void note_sent(std::string& message);  // of any kind, before it leaves
   // Adds a Release for each transaction that has ended or stopped.
   void look(std::vector<std::string>& messages);
   void clear() { watched_.clear(); }
@@ -55,6 +55,7 @@ class LockWatch {
   };
 
   LockTable table_;
+  uint64_t process_namespace_ = platform::process_namespace();
   std::vector<Watched> watched_;
 };
 
@@ -79,6 +80,7 @@ class ProxyLocks {
     LockHolder::MoreTime more_time;
     std::optional<Verdict> unsent;
     bool will_show = false;
+    bool is_hidden = false;
   };
 
   LockTable table_;
