@@ -6,4 +6,3 @@ The testers are models. No cure was tried for these, and each has a script in te
 |---|---|---|
 | `standbys/reader-of-a-moved-folder-gets-busy` | The error does not name the cause | The handle looks for its name in the folder that it holds open |
 | `standbys/stale-marks-stop-a-new-lagging-standby` | A removed host stops following | Its epoch's mark is missing if its relay last ran with no primary, or /var/tmp was cleared |
-| `storage/long-erase-is-refused-after-large-writers` | `no_space`, in 5 of 8 runs | Not proved. The refusal names either file, and the recovered log held 7 to 13 MiB throughout. `Segments::trim_all` frees only whole segments beyond those that are wanted, so one that is far longer than it need be keeps its space. To share that out is left to try |

@@ -9,4 +9,5 @@ The segment that was being written then grew to 2 MB and took all of that. When 
 
 **Our wrong guess** was a background thread that had lost its core while it held a segment. A print of each segment's space at the refusal showed the cause, where a trace of the steps had not.
 
-**What is left.** There is no test that fails every time without the fix. A group that is taken from the reserve still does not ask whether the log can follow, since that could refuse an erase that works. So the stop can come after more than eight such groups, or if the round never got them.
+**What is left.** There is no test that fails every time without the fix. A group that is taken from the reserve does not ask whether the log can follow, since that could refuse an erase that works.
+Since 0.9.2 [erases seldom need one](long-erases-were-refused-on-a-full-disk.md), and any refusal lends the log what it lacks for the next eight groups. No script has shown a stop since. The test is `SmallDisk.ThatIsFullTakesErasesAfterOverwritesHaveAddedManyGroups`.

@@ -33,5 +33,5 @@ again before each. As many succeeded with the change as without it:
 | 16 KiB | 25 | 25 | 25 |
 
 **The erase is still open.** Space cannot pass from one file to another without being free in between, so the spare can still be lost, and the log then has no room.
-The table shows that this needs no race on XFS. With default pages and 60 rows, the file had 24 KiB less after each session, which the next filling took. Why the closer
-did not get those back was not traced. The script is `storage/opens-on-a-filling-disk-lose-the-spare`.
+The table shows that this needed no race on XFS. With default pages and 60 rows, the file had 24 KiB less after each session, which the next filling took. That loss and three others
+were [cured in 0.9.2](sessions-leaked-the-headroom.md), so it now takes a race or a kill. The script is `storage/opens-on-a-filling-disk-lose-the-spare`.

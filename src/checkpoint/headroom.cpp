@@ -103,7 +103,9 @@ platform::ByteRange lend_headroom_for_names(const platform::File& file, const Fi
 
 void restore_headroom(const Region& region, const FileSet& files) {
   region.errors().attempt("checkpoint.reserve", [&] {
-    allocate_headroom(files.main(), headroom_range(region, files));
+    const platform::ByteRange range = headroom_range(region, files);
+    if (files.main().status().allocated >= range.end()) return;
+    allocate_headroom(files.main(), range);
     sync_allocation(region, files);
   });
 }
@@ -122,6 +124,14 @@ void complete_headroom(const Region& region, const FileSet& files) {
   const uint64_t wanted =
       blocks_needed(region, Reserve::whole) + grid_of(region).blocks_for(headroom_bytes(region));
   region->checkpoint.room.reserve_lent.set(wanted - std::min(wanted, bytes / region.page_bytes()));
+}
+
+void take_back_headroom(const Region& region, const FileSet& files, uint64_t had) {
+  region.errors().attempt("checkpoint.reserve", [&] {
+    const uint64_t from = headroom_range(region, files).offset;
+    allocate_headroom(files.main(), {from, std::max(std::min(had, files.main().status().size), from) - from});
+    sync_allocation(region, files);
+  });
 }
 
 void unshare_blocks(const Region& region, const FileSet& files) {

@@ -23,11 +23,13 @@ void allocate_headroom_if_roomy(const platform::File& file, platform::ByteRange 
 // For the first opener of a closed file, where a full disk takes not even an empty log. It frees the end of the headroom, and
 // returns that range, which is to be allocated again once the side files are there.
 platform::ByteRange lend_headroom_for_names(const platform::File& file, const FileHeader& header);
-// For a first opener that has removed a crashed session's log, whose space may have been all the room for the next one.
+// For a first opener that has removed a dead session's log, whose space may have been all the room for the next one.
 void restore_headroom(const Region& region, const FileSet& files);
 bool has_headroom(const Region& region, const FileSet& files);  // perhaps
 // For one who is about to lend the headroom. If the reserve has moved up into it, the end of the reserve counts as headroom.
 void complete_headroom(const Region& region, const FileSet& files);
+// For one who has lent it, from a file that `had` so many bytes. Any other program could use up what the log has left.
+void take_back_headroom(const Region& region, const FileSet& files, uint64_t had);
 
 // For a session's first commit. A tight step gains no room by freeing blocks that a copy of the file shares. This gives the
 // file its own, if that is quick and the disk has room to spare. It does not throw.

@@ -20,6 +20,7 @@ class LogKeeper {
   void before_commit(const Deadline& deadline);
   // Before each commit is ordered, so that a checkpoint will have room for its new pages. Errc::no_space.
   void allocate_for(std::span<const PageId> created, const HasGroupOf& has_group_of) const;
+  void allocate_another_group() const { make_room_for_another_group(region_, files_); }
   bool try_take_from_reserve(std::span<const PageId> created, const HasGroupOf& has_group_of) const;
   void await_shortening(const Deadline& deadline) const;  // after that gave Errc::busy
   // After each commit. `watch` is the caller's own view of the checkpoint turn.

@@ -20,6 +20,7 @@ constexpr uint32_t slack_share = 32;  // of the blocks in use: so many may stay 
 constexpr uint32_t slack_images = 2;
 constexpr uint32_t metadata_blocks_per_step_min = 512;
 constexpr uint32_t segment_bytes_per_root = cache_page_bytes;  // with the padding of its flush
+constexpr uint32_t headroom_pieces = 16;
 
 uint32_t groups_of(CheckpointStep& step) {
   return step.grid().group_of(step.root().page_limit - 1) + 1;
@@ -309,30 +310,55 @@ void Packer::move_down() {
   }
 }
 
+// Space is free on its way from one file to the other, and is lost if we die there and another program takes it. So it
+// goes a piece at a time, each less than the log can do without, and only until the log has enough.
 bool Packer::lend_headroom() {
   if (!has_headroom(region_, tools_.files)) return false;
   narrow_window(log_);  // or the log would take more than it needs
-  const uint64_t had = tools_.writer.status().allocated;
+  const auto allocated = [&] { return tools_.writer.status().allocated; };
+  const uint64_t had = allocated();
+  const uint64_t piece = grid().blocks_for(headroom_bytes(region_) / headroom_pieces);
+  Counter& was_lent = region_->checkpoint.room.headroom_is_lent;
+  const bool is_first = was_lent.get() == 0;
+  complete_headroom(region_, tools_.files);
   bool is_lent = false;
-  const auto give_up_headroom = [&](CheckpointStep& step) {
-    complete_headroom(region_, tools_.files);
+  // The file may end with a hole, so its allocated size tells best where the headroom ends.
+  uint64_t from = std::min<uint64_t>(grid().blocks_for(had), file_blocks());
+  for (bool is_last = false; !is_last;) {
+    from -= std::min(from, piece);
+    const uint64_t before = allocated();
+    const Lent lent = give_up_from(from);
+    if (lent == Lent::nothing) break;
+    is_lent = true;
+    is_last = lent == Lent::all;
+    was_lent.set(1);
+    if (allocated() >= before && !is_first) continue;
+    tools_.writer.sync();  // some file systems reuse no block until its freeing is durable
+    reached("room.lent_a_piece");
+    is_last |= log_.segments().allocate_round();
+  }
+  if (!is_lent) return false;
+  take_back_headroom(region_, tools_.files, had);
+  return is_first || allocated() < had;
+}
+
+// Frees the blocks from there to the file's end, but for those that it needs.
+Packer::Lent Packer::give_up_from(uint64_t block) {
+  Lent lent = Lent::nothing;
+  const auto give_up = [&](CheckpointStep& step) {
     const uint32_t length = file_blocks();
     const auto kept = static_cast<uint32_t>(std::min<uint64_t>(blocks_to_keep(region_, step.root()), length));
-    if (kept == length) return true;
+    const auto first = static_cast<uint32_t>(std::max<uint64_t>(kept, block));
+    if (first >= length) return true;
     reached("room.lends_headroom");
-    const CheckpointStep::Punch punch = step.punch({kept, length - kept});
-    is_lent = punch == CheckpointStep::Punch::done ||
-              (punch == CheckpointStep::Punch::failed && step.truncate(kept));
+    const CheckpointStep::Punch punch = step.punch({first, length - first});
+    if (punch == CheckpointStep::Punch::done) lent = first == kept ? Lent::all : Lent::part;
+    if (punch == CheckpointStep::Punch::failed && step.truncate(kept)) lent = Lent::all;
     return true;
   };
-  for (const Deadline deadline = caller_.deadline(); !try_step(deadline, give_up_headroom);)
+  for (const Deadline deadline = caller_.deadline(); !try_step(deadline, give_up);)
     region_->checkpoint.sweep.awaited.raise(log_.reset().target());  // or a sweep could rest with the turn
-  if (!is_lent) return false;
-  Counter& was_lent = region_->checkpoint.room.headroom_is_lent;
-  if (was_lent.get() != 0 && tools_.writer.status().allocated >= had) return false;
-  was_lent.set(1);
-  tools_.writer.sync();  // some file systems reuse no block until its freeing is durable
-  return true;
+  return lent;
 }
 
 bool Packer::has_late_writer() {

@@ -50,12 +50,14 @@ class Packer {
   // handles it is left to the last close.
   void shorten();
 
-  // For a log that lacks disk space: gives up the file's headroom (checkpoint/headroom.h). False if there was none.
+  // For a log that lacks disk space: gives it what it needs of the file's headroom (checkpoint/headroom.h). False if there was none.
   bool lend_headroom();
 
  private:
   enum class Change { drop, rewrite, move };
+  enum class Lent { nothing, part, all };
 
+  Lent give_up_from(uint64_t block);
   bool try_step(const Deadline& deadline, const std::function<bool(CheckpointStep&)>& work);
   void with_step(const std::function<void(CheckpointStep&)>& work);
   bool publish_step(Change change, const std::function<void(CheckpointStep&, bool tight)>& work);

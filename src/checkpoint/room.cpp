@@ -18,14 +18,6 @@ constexpr uint32_t growth_share = 64;        // of the file, up to a zone
 constexpr uint32_t recent_growth_share = 4;  // or of what it has grown by in this session
 constexpr uint64_t unused_segments_max = 2;
 
-// Whether that page and all below it have room, in gaps too.
-bool is_covered(const Region& region, PageId id) {
-  const RoomState& room = region->checkpoint.room;
-  const PageId covered = pages_covered(room);
-  return id < covered && std::min(room.groups_covered.load(), room.groups_wanted.load()) >=
-                             groups_below(grid_of(region), covered) + room.images_dropped.load();
-}
-
 // Whether a commit has asked for room that it has not got.
 bool is_short(const RoomState& room) {
   return room.groups_wanted.load() > room.groups_covered.load() ||
@@ -42,13 +34,18 @@ void cover(RoomState& room, const std::function<void()>& allocate) {
 }
 
 // The doubt is read after what is wanted, and a compaction does the reverse. Going around it may waste an image's room.
-uint64_t blocks_to_allocate(const Region& region, Reserve reserve = Reserve::less_what_is_lent) {
-  const uint64_t needed = blocks_needed(region, reserve);
+uint64_t blocks_to_allocate(const Region& region, Reserve reserve = Reserve::less_what_is_lent,
+                            uint64_t more = 0) {
+  const uint64_t needed = blocks_needed(region, reserve) + more;
   const Extent doubt = doubtful_blocks(region);
   if (doubt.count == 0 || needed <= doubt.first) return needed;
   if (is_truncate(doubt)) fail(Errc::busy, region.path(), "cannot grow while a compaction shortens it");
   reached("room.goes_around_doubt");
   return needed + doubt.count + grid_of(region).group_pages;
+}
+
+uint64_t blocks_of_a_group(const Region& region) {
+  return grid_of(region).group_pages + 1;
 }
 
 uint64_t growth_step(const Region& region, uint64_t blocks) {
@@ -94,13 +91,13 @@ void allocate_after_log(const Region& region, const FileSet& files, uint64_t blo
 }
 
 // A file that has had to grow once will probably grow again, and each step costs a sync.
-void allocate_needed(const Region& region, const FileSet& files) {
+void allocate_needed(const Region& region, const FileSet& files, uint64_t more = 0) {
   RoomState& room = region->checkpoint.room;
   settle_doubt(region, files);
   cover(room, [&] {
-    const uint64_t needed = blocks_to_allocate(region, Reserve::whole);
+    const uint64_t needed = blocks_to_allocate(region, Reserve::whole, more);
     // A new group may take the headroom's place, which the log must then no longer need.
-    if (room.groups_wanted.load() > room.groups_covered.load())
+    if (more != 0 || room.groups_wanted.load() > room.groups_covered.load())
       Segments(region, files.side().log()).secure_round();
     const bool has_grown = needed > room.blocks_at_start.get();
     if (has_grown && needed > room.blocks_allocated.load() && !is_disk_tight(region))
@@ -204,6 +201,13 @@ void restore_reserve(const Region& region, const FileSet& files) {
   });
 }
 
+bool is_covered(const Region& region, PageId id) {
+  const RoomState& room = region->checkpoint.room;
+  const PageId covered = pages_covered(room);
+  return id < covered && std::min(room.groups_covered.load(), room.groups_wanted.load()) >=
+                             groups_below(grid_of(region), covered) + room.images_dropped.load();
+}
+
 uint32_t pages_lacking_room(const Region& region, PageId id, const HasGroupOf& has_group_of) {
   const auto rest_of_group = [&] { return grid_of(region).group_pages - grid_of(region).index_of(id); };
   if (is_past_quorums_room(region, id)) return rest_of_group();
@@ -238,6 +242,16 @@ void make_room_for_pages(const Region& region, const FileSet& files, std::span<c
                                groups_below(grid, room.pages_wanted.load()) + room.images_dropped.load());
   } while (!room.groups_wanted.compare_exchange(before, after));
   allocate_needed(region, files);
+}
+
+bool has_room_for_another_group(const Region& region) {
+  return region->checkpoint.room.blocks_allocated.load() >=
+         blocks_needed(region, Reserve::whole) + blocks_of_a_group(region);
+}
+
+// A compaction is about to give room back, and need not be waited for.
+void make_room_for_another_group(const Region& region, const FileSet& files) {
+  if (doubtful_blocks(region).count == 0) allocate_needed(region, files, blocks_of_a_group(region));
 }
 
 bool try_take_from_reserve(const Region& region, const FileSet& files, std::span<const PageId> created,

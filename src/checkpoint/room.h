@@ -16,7 +16,8 @@
 // Page numbers that were reserved and never used leave *gaps*: groups with no pages, and so with no room. Once a commit
 // has been refused, others pass over the free pages in those (tree/space.h).
 //
-// checkpoint/doubtful_blocks.h, headroom.h and quorum_room.h say what compaction, a closed file and a quorum add to this.
+// checkpoint/doubtful_blocks.h, headroom.h and quorum_room.h say what compaction, a closed file and a quorum add to this, and
+// commit/last_pages.h what erases do.
 //
 // An allocation counts once it has been synced. Otherwise a power cut could undo it. And on ext4 with no journal,
 // a flush of the log can store the main file's inode without the block of extents that it has come to lead to.
@@ -44,6 +45,9 @@ uint64_t blocks_to_keep(const Region& region, const Root& root);
 // Whether the main file or the log has any page in that page's group.
 using HasGroupOf = std::function<bool(PageId)>;
 
+// Whether that page and all below it have room, in gaps too.
+bool is_covered(const Region& region, PageId id);
+bool has_room_for_another_group(const Region& region);
 // See PageEditor::lacking_room.
 uint32_t pages_lacking_room(const Region& region, PageId id, const HasGroupOf& has_group_of);
 
@@ -55,7 +59,8 @@ bool has_reserve(const Region& region);  // Errc::busy while a compaction shorte
 // Call before ordering a commit that creates these pages.
 void make_room_for_pages(const Region& region, const FileSet& files, std::span<const PageId> created,
                          const HasGroupOf& has_group_of);
-// If that is refused to a commit on the way to an erase. It leaves room for a tight step of one group.
+void make_room_for_another_group(const Region& region, const FileSet& files);  // see commit/last_pages.h
+// If room for pages is refused to a commit on the way to an erase. It leaves room for a tight step of one group.
 bool try_take_from_reserve(const Region& region, const FileSet& files, std::span<const PageId> created,
                            const HasGroupOf& has_group_of);
 // Call before a step takes blocks below `end`.

@@ -394,6 +394,27 @@ void walk_free_pages(PageReader& pages, const std::function<void(Run)>& on_run,
     walk_chain(pages, head, on_run, on_run_page);
 }
 
+uint32_t count_free_pages(PageReader& pages, uint32_t enough, const std::function<bool(PageId)>& has_room) {
+  const RootRecord root = read_root_record(pages);
+  if (root.has_space_page == 0) return 0;
+  uint32_t count = 0;
+  for (PageId id : {space_page, root.unsorted, root.parked}) {
+    while (id != 0 && count < enough && is_readable(pages, id)) {
+      const HeldRunPage list(pages, id);
+      if (id != space_page) ++count;
+      for (uint32_t index = 0; index < list.count() && count < enough; ++index) {
+        const Run run = list.run(index);
+        for (uint32_t at = 0; at < run.count && count < enough; ++at) {
+          if (at == enough) at = std::max(at, run.count - enough);
+          if (has_room(run.first + at)) ++count;
+        }
+      }
+      id = list.header().next;
+    }
+  }
+  return std::min(count, enough);
+}
+
 bool has_unreadable_list(PageReader& pages) {
   const RootRecord root = read_root_record(pages);
   return root.has_space_page != 0 &&

@@ -40,6 +40,9 @@ void unreserve_run(PageEditor& pages, Run run);
 void walk_free_pages(PageReader& pages, const std::function<void(Run)>& on_run,
                      const std::function<void(PageId)>& on_run_page);
 
+// How many free pages have room, or `enough` if that is less. It looks only near the ends of each run, since those in between may be a gap.
+uint32_t count_free_pages(PageReader& pages, uint32_t enough, const std::function<bool(PageId)>& has_room);
+
 // A run page of free pages that cannot be read is cut off, with the rest of its chain, and all that they list is
 // leaked (leaks.h). Allocating does that when it comes to one. These two look through the whole of each chain.
 bool has_unreadable_list(PageReader& pages);

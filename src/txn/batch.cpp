@@ -136,6 +136,7 @@ class Batch final : public PendingCommit {
       return size_ == 0 ? Retry::conflict : Retry::displaced;
     }
     if (draft.commits() == 0) return Retry::conflict;
+    committer().leave_last_pages();
     epoch_opener_.finish_build(committer());
     return Retry::none;
   }

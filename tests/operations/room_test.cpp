@@ -35,6 +35,12 @@ class Checkpoints : public testing::Test {
     database.update([&](Transaction& txn) { txn.drop_table(txn.create_table(table)); });
   }
 
+  static void erase(Database database, const char* table, uint64_t first, uint64_t end) {
+    database.update([&](Transaction& txn) {
+      txn.erase(txn.create_table(table), Range{key_of(first), key_of(end)});
+    });
+  }
+
   void load() const {
     const Database database = open();
     const Rows all = numbered_rows(row_count, 100);
@@ -66,6 +72,7 @@ TEST_F(Checkpoints, SessionsThatCommitOnceAndDieDoNotAddUp) {
 // Each session leaves a segment that is mostly unused, so an opener soon checkpoints alone. Its checkpoint steps could take
 // any room that is free.
 TEST_F(Checkpoints, OfARecoveryStartOnlyOnceTheSideFilesHaveTheirRoom) {
+  options_.geometry.checkpoint_bytes = 128 << 20;  // or each first commit would make a late sweep
   Shared<std::atomic<uint64_t>> at_checkpoint;
   instrumented::on_step([&](std::string_view step) {
     if (step == "open.checkpoints_alone") *at_checkpoint = fs::file_size(path_ + "-note");
@@ -280,6 +287,46 @@ TEST_F(SmallDisk, ThatFillsAfterARecoveryHasEmptiedTheLogTakesAnOverwrite) {
     instrumented::always_choose(nullptr);
     fill_disk();
     overwrite(database, 0);
+  });
+}
+
+TEST_F(SmallDisk, ThatFillsAfterAnOpenerHasRemovedADeadClosersLogTakesAnOverwrite) {
+  on_disk("size=12m", [&] {
+    fill_disk();
+    stop_child_at("close.withdrawn", [&] { overwrite(open(), 0); }).reset();
+    const Database database = open();
+    fill_disk();
+    overwrite(database, 1);
+  });
+}
+
+// The parameter is how many times the main file has given up space.
+class SmallDiskAndADeadLender : public SmallDisk, public testing::WithParamInterface<int> {};
+
+TEST_P(SmallDiskAndADeadLender, TakesAnEraseThoughOthersTookWhatWasFreeAtThatMoment) {
+  on_disk("size=12m", [&] {
+    fill_disk();
+    EXPECT_TRUE(Child([&] {
+                  instrumented::on_step([left = GetParam()](std::string_view step) mutable {
+                    if (step == "compact.gave_back" && --left == 0) raise(SIGKILL);
+                  });
+                  overwrite(open(), 0);
+                }).is_killed());
+    fill_disk();
+    erase(open(), "t", 0, 10);
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Pieces, SmallDiskAndADeadLender, testing::Values(1, 3, 5));
+
+TEST_F(SmallDisk, ThatIsFullGetsNoneOfTheHeadroomThatTheLogLeaves) {
+  on_disk("size=80m", [&] {
+    const std::string path = dir_.file("large");
+    put_rows(Database::open(path), "t", numbered_rows(2000, 1000));
+    fill_disk();
+    const Database database = Database::open(path);
+    put_rows(database, "t", {{key_of(0), patterned(1000, 1)}});
+    EXPECT_EQ(fs::space(dir_.path()).available, 0);
   });
 }
 
@@ -685,9 +732,7 @@ TEST_F(SmallDisk, WithNoFreePageTakesTheEraseOfALongRange) {
     for (const uint64_t rows_each : {100, 1}) insert_until_full(database, rows_each);
     fill_disk();
     fill_last_pages(database);
-    database.update([](Transaction& txn) {
-      txn.erase(txn.create_table("t"), Range{key_of(0), key_of(9000)});
-    });
+    erase(database, "t", 0, 9000);
     database.close();
     EXPECT_EQ(contents_of(path_, options_)["t"].begin()->first, key_of(9000));
   });
@@ -707,54 +752,134 @@ TEST_F(SmallDisk, WithPartOfItsReserveTakesTheEraseOfALongRangeAfterACrash) {
     });
     Database database = open();
     fill_disk();
-    database.update([](Transaction& txn) {
-      txn.erase(txn.create_table("t"), Range{key_of(0), key_of(9000)});
-    });
+    erase(database, "t", 0, 9000);
   });
 }
 
-// The transaction has a row for each of the table's full leaves, so its merging takes far more pages than it frees.
-TEST_F(SmallDisk, WithNoRoomToMergeALargeTransactionTakesCheckpointsAndDrops) {
-  on_disk("size=32m", [&] {
-    constexpr uint64_t count = 40'000;
-    put_rows(open(), "large", numbered_rows(count, 100));
-    Database database = open();
-    stop_child_at("txn.published", [&] {
-      Rows rows;
-      for (uint64_t row = 0; row < count; row += 8) rows[key_of(row) + "+"] = patterned(100, row);
-      put_rows(open(), "large", rows);
-    }).reset();
-    fill_disk();
-    database.checkpoint();
-    EXPECT_EQ(contents_of(database.snapshot())["large"].size(), count + count / 8);
-    database.update([](Transaction& txn) {
-      txn.erase(txn.create_table("t"), Range{key_of(0), key_of(3000)});
+TEST_F(SmallDisk, ThatIsFullTakesLongErasesAndInsertsInTurn) {
+  on_disk("size=12m", [&] {
+    uint64_t first = 0, end = row_count;
+    for (int session = 0; session < 20; ++session) {
+      Database database = open();
+      fill_disk();
+      for (const uint64_t rows_each : {20, 1}) {
+        const auto insert = [&](Transaction& txn) {
+          for (uint64_t row = end; row < end + rows_each; ++row)
+            txn.put(txn.create_table("t"), key_of(row), patterned(100, row));
+        };
+        while (!caught([&] { database.update(insert); }, Errc::no_space)) end += rows_each;
+      }
+      ASSERT_NO_THROW(erase(database, "t", first, first + 1000)) << session;
+      first += 1000;
+    }
+    EXPECT_EQ(contents_of(path_, options_)["t"].size(), end - first);
+  });
+}
+
+// The last transaction has a row for each of the table's full leaves, so its merging takes far more pages than it frees.
+class SmallDiskWithAStuckLayer : public SmallDisk {
+ protected:
+  void on_full_disk(const std::function<void(Database&)>& body) {
+    on_disk("size=32m", [&] {
+      constexpr uint64_t count = 40'000;
+      put_rows(open(), "large", large_ = numbered_rows(count, 100));
+      Rows between;
+      for (uint64_t row = 0; row < count; row += 8) between[key_of(row) + "+"] = patterned(100, row);
+      large_.insert(between.begin(), between.end());
+      Database database = open();
+      stop_child_at("txn.published", [&] { put_rows(open(), "large", between); }).reset();
+      fill_disk();
+      database.checkpoint();
+      body(database);
     });
+  }
+
+  void note_erased(uint64_t first, uint64_t end) {
+    large_.erase(large_.lower_bound(key_of(first)), large_.lower_bound(key_of(end)));
+  }
+
+  void expect_rows(Database& database) const {
+    EXPECT_TRUE(contents_of(database.snapshot())["large"] == large_);
+  }
+
+  Rows large_;
+};
+
+TEST_F(SmallDiskWithAStuckLayer, TakesCheckpointsAndDrops) {
+  on_full_disk([&](Database& database) {
+    expect_rows(database);
+    erase(database, "t", 0, 3000);
     drop(database, "large");
     put_rows(database, "new", numbered_rows(1000, 100));
   });
 }
+
+TEST_F(SmallDiskWithAStuckLayer, TakesLongErasesOfItsTable) {
+  on_full_disk([&](Database& database) {
+    for (uint64_t first = 30'000; first < 38'000; first += 1000) {
+      erase(database, "large", first, first + 600);
+      note_erased(first, first + 600);
+    }
+    expect_rows(database);
+    fs::remove(dir_.file("other"));
+    database.checkpoint();
+    expect_rows(database);
+  });
+}
+
+TEST_F(SmallDiskWithAStuckLayer, KeepsARowThatIsPutInARangeWhoseEraserHasDied) {
+  on_full_disk([&](Database& database) {
+    stop_child_at("txn.published", [&] { erase(open(), "large", 30'000, 38'000); }).reset();
+    note_erased(30'000, 38'000);
+    for (const std::string& key : {key_of(37'000), key_of(37'000) + "+"})
+      put_rows(database, "large", {{key, large_[key] = "later"}});
+    database.checkpoint();
+    expect_rows(database);
+    EXPECT_NO_THROW(put_rows(database, "t", {{key_of(0), patterned(5000, 0)}}));
+    fs::remove(dir_.file("other"));
+    database.checkpoint();
+    expect_rows(database);
+  });
+}
+
+struct NextCommit {
+  uint64_t rows;
+  bool is_exclusive;
+  bool has_own_session = false;
+
+  friend std::ostream& operator<<(std::ostream& out, const NextCommit& commit) {
+    return out << commit.rows << (commit.is_exclusive ? "-exclusive" : "")
+               << (commit.has_own_session ? "-first" : "");
+  }
+};
 
 // A call gives earlier transactions only half of its time, so on a slow machine a drop can stay queued behind them.
-TEST_F(SmallDisk, ADropThatIsStillQueuedMakesRoomForTheNextCommit) {
-  on_disk("size=32m", [&] {
-    constexpr uint64_t count = 40'000;
-    put_rows(open(), "large", numbered_rows(count, 100));
-    Database database = open();
-    stop_child_at("txn.published", [&] {
-      Rows rows;
-      for (uint64_t row = 0; row < count; row += 8) rows[key_of(row) + "+"] = patterned(100, row);
-      put_rows(open(), "large", rows);
-    }).reset();
-    fill_disk();
-    database.checkpoint();
+class ADropThatIsStillQueued : public SmallDiskWithAStuckLayer,
+                               public testing::WithParamInterface<NextCommit> {};
+
+TEST_P(ADropThatIsStillQueued, MakesRoomForTheNextCommit) {
+  on_full_disk([&](Database& database) {
+    const Table table = database.table("t");
+    fill_last_pages(database);
     instrumented::always_choose("txn.leave_cleanup_to_others");
     drop(database, "large");
-    put_rows(database, "new", numbered_rows(1000, 100));
     instrumented::always_choose(nullptr);
-    EXPECT_EQ(contents_of(database.snapshot())["new"].size(), 1000U);
+    if (GetParam().has_own_session) {
+      database.close();
+      fill_disk();
+      database = open();
+    }
+    Transaction txn = GetParam().is_exclusive ? database.begin_exclusive() : database.begin();
+    for (uint64_t row = 0; row < GetParam().rows; ++row)
+      txn.put(table, concat("z", row), patterned(900, row));
+    txn.commit();
+    EXPECT_EQ(database.snapshot().get(table, "z0"), patterned(900, 0));
   });
 }
+
+INSTANTIATE_TEST_SUITE_P(Kinds, ADropThatIsStillQueued,
+                         testing::Values(NextCommit{6, false}, NextCommit{6, true}, NextCommit{500, false},
+                                         NextCommit{500, true}, NextCommit{500, false, true}));
 
 // All are built before any is stuck.
 TEST_F(SmallDisk, WithNoRoomToMergeManyLargeTransactionsOnOneTableTakesDrops) {
@@ -808,6 +933,28 @@ TEST_F(SmallDisk, ThatTheDatabaseItselfFillsTakesErases) {
       database.close();
       for (const std::string& file : {path, dir_.file("other")}) fs::remove(file);
     }
+  });
+}
+
+// Each new group needs a block more in each of the log's segments.
+TEST_F(SmallDisk, ThatIsFullTakesErasesAfterOverwritesHaveAddedManyGroups) {
+  on_disk("size=80m", [&] {
+    const std::string path = dir_.file("large");
+    put_rows(Database::open(path), "t", numbered_rows(16'000, 1000));
+    ASSERT_EQ(std::system(concat("fallocate -l ", fs::file_size(path) + (8 << 20), " ", path).c_str()), 0);
+    fill_disk();
+    Database database = Database::open(path);
+    uint64_t row = 0;
+    while (!caught(
+        [&] {
+          put_rows(database, "t", {{key_of(row), patterned(40'000, row)}});
+        },
+        Errc::no_space)) {
+      if (row++ == 0) fill_disk();
+    }
+    EXPECT_GT(row, 150);
+    erase(database, "t", 0, 1);
+    erase(database, "t", 1000, 15'000);
   });
 }
 

@@ -76,6 +76,18 @@ TEST_F(FullDisk, TakesErasesFromAnOwnerWhoIsNotRoot) {
   }
 }
 
+TEST_F(FullDisk, GivesAClosedDatabaseBackTheRoomOfItsSideFiles) {
+  on_disk(LoopDisk::Type::xfs, [] {
+    put_rows(Database::open("db"), "t", numbered_rows(60, 100));
+    for (uint64_t row = 0; row < 30; ++row) {
+      fill("filler");
+      EXPECT_EQ(contents_of("db", {})["t"].size(), 60 - row);
+      fill("filler");
+      ASSERT_NO_THROW(erase(row)) << row;
+    }
+  });
+}
+
 // Another program takes all that the opens lend. Later there is room for a log, but none whenever the main file would grow.
 TEST_F(FullDisk, CheckpointsThoughOthersTookWhatOpensHadLent) {
   on_disk(LoopDisk::Type::xfs, [] {

@@ -161,19 +161,39 @@ void replace_base(PageEditor& pages, const Entry& entry, bool may_have_readers) 
   tree::Writer(pages, LayerEntry::parse(pages, entry.value).erased.root).erase("");
 }
 
+std::optional<LayerEntry> find_layer(PageReader& pages, const LayerSet& set, uint64_t table) {
+  const tree::Found found =
+      tree::find(pages, set.directory.root, DirectoryKey(DirectoryKey::Kind::layer, table).bytes());
+  if (!found.value) return std::nullopt;
+  std::string buffer;
+  return LayerEntry::parse(pages, tree::read_value(pages, *found.value, buffer));
+}
+
+// For a layer that lies over stuck ones. Like the base, they have only old rows in a range that it lists. The range goes last.
+void erase_range_past(Chunk& pages, std::span<const LayerSet> older, const Entry& entry) {
+  reached("txn.erases_past_stuck_layer");
+  const LayerEntry layer = LayerEntry::parse(pages, entry.value);
+  const Range range = first_range(pages, layer).value();
+  const auto is_cleared = [&](PageId root) {
+    return !tree::Writer(pages, root).erase_range(range.begin, view_of(range).end);
+  };
+  for (const LayerSet& set : older) {
+    const std::optional<LayerEntry> stuck = find_layer(pages, set, entry.key.table());
+    if (stuck && !is_cleared(stuck->rows.root)) return;
+  }
+  if (is_cleared(table_of(pages, entry).root))
+    tree::Writer(pages.whole_commit(), layer.erased.root).erase(range.begin);
+}
+
 // Of a table that a later set drops or erases whole. Returns whether the older sets had any.
 bool discard_older_layer(PageEditor& pages, std::span<const LayerSet> older, uint64_t table) {
-  const DirectoryKey key(DirectoryKey::Kind::layer, table);
   for (const LayerSet& set : older) {
-    tree::Writer directory(pages, set.directory.root);
-    const std::optional<tree::Value> stored = directory.find(key.bytes());
-    if (!stored) continue;
+    const std::optional<LayerEntry> layer = find_layer(pages, set, table);
+    if (!layer) continue;
     reached("txn.discarded_stuck_layer");
-    std::string buffer;
-    const LayerEntry layer = LayerEntry::parse(pages, tree::read_value(pages, *stored, buffer));
-    directory.erase(key.bytes());
-    discard(pages, layer.rows.id, layer.rows.root);
-    discard(pages, layer.erased.id, layer.erased.root);
+    tree::Writer(pages, set.directory.root).erase(DirectoryKey(DirectoryKey::Kind::layer, table).bytes());
+    discard(pages, layer->rows.id, layer->rows.root);
+    discard(pages, layer->erased.id, layer->erased.root);
     return true;
   }
   return false;
@@ -228,6 +248,7 @@ struct Drain::Step {
   bool replaces_table = false;  // it drops the table, or erases all of it
   bool replaces_base = false;   // it erases all of it, and not leaf by leaf
   bool hands_down = false;      // it is stuck, and goes to the set before, to free a place
+  bool erases_past = false;     // it has a range to erase, and earlier layers of its table are stuck
 };
 
 // Creating or dropping a table reads only the catalogue, so no such entry is ever passed.
@@ -256,8 +277,12 @@ std::optional<Drain::Step> Drain::next_step(PageReader& pages, const PublishedSe
         replaces_base =
             replaces_table && (edits == Edits::kept_private || unread_bases_.contains(layer.rows.id));
         blame_.can_replace_base = replaces_table && !replaces_base;
+        if (!replaces_table && passed_.contains(table)) {
+          const bool has_range = first_range(pages, layer).has_value();
+          if (!has_range && !tree::is_empty(pages, layer.rows.root)) continue;
+          return Step{.set = sets_passed_, .entry = std::move(entry), .erases_past = has_range};
+        }
       }
-      if (!replaces_table && passed_.contains(table)) continue;
       passed_.erase(table);
       return Step{sets_passed_, std::move(entry), replaces_table, replaces_base};
     }
@@ -288,6 +313,8 @@ void Drain::take_steps(Chunk& pages, Edits edits) {
       tree::discard_tree(pages, tree::drop_table(pages, entry.key.table()).root);
     } else if (step->hands_down) {
       hand_down(pages, entry, published.sets[step->set - 1]);
+    } else if (step->erases_past) {
+      return erase_range_past(pages, published.oldest_first().first(step->set), entry);
     } else if (step->replaces_base) {
       return replace_base(pages, entry, edits == Edits::committed);
     } else if (!drain_layer(pages, entry, done == 0 ? Chunk::rows_max : 1)) {
@@ -329,6 +356,7 @@ bool Drain::chunk(Lane& lane, Chunker& chunker, const std::vector<uint64_t>* onl
         take_steps(pages, Edits::committed);
         // A step that cannot be passed needs few pages, and erases queue behind it.
         if (blame_.layer == 0 && lane.committer().was_refused_room()) lane.committer().let_use_reserve();
+        if (blame_.layer != 0) lane.committer().leave_last_pages();
         in_the_commit = true;
       });
       reached("txn.drained_chunk");

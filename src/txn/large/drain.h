@@ -5,7 +5,8 @@
 // Each step leaves what readers see as it was.
 //
 // A layer whose step needs a page that cannot be read, more than a commit holds, or pages that a full disk lacks, is *stuck*. It stays, as do
-// later layers of its table, and the drain goes past them. If a later set drops that table or erases all of it,
+// the rows of later layers of its table, and the drain goes past them. Later ranges are erased from the stuck layers and the base, which
+// frees pages. If a later set drops that table or erases all of it,
 // they are thrown away unread, and so is a base that an erase of all has failed to read. Nothing records that a
 // layer is stuck, so each Drain tries it afresh. Once stuck layers hold all places but one, they move to earlier sets.
 #pragma once

@@ -90,10 +90,14 @@ void LayerSetWriter::refuse_stuck_tables() {
   refuse_stuck_tables(drain);
 }
 
+// Ranges are erased past a layer that only lacks room, unless that would take the last place.
 void LayerSetWriter::refuse_stuck_tables(const Drain& drain) const {
   for (const auto& [id, table] : workspace_.writes().tables()) {
     const auto stuck = drain.stuck().find(id);
     if (stuck == drain.stuck().end() || !is_merged(table)) continue;
+    if (stuck->second.code() == Errc::no_space && table.rows.empty() && table.loaded.root == 0 &&
+        !drain.leaves_only_the_last_place())
+      continue;
     throw Error(stuck->second.code(),
                 concat(stuck->second.what(), ". That keeps an earlier large transaction from being merged ",
                        "into this table, so it takes only small ones until it is dropped or erased whole"));
@@ -212,6 +216,7 @@ void LayerSetWriter::build_small_trees() {
       *plans_[next].tree = {.id = engine_.cleanup().add_hidden(workspace_.lane(), pages, root).id,
                             .root = root};
     } while (++next < plans_.size() && is_small(plans_[next]) && plans_[next].pages <= pages.pages_left());
+    workspace_.lane().committer().leave_last_pages();
   });
   built_ = next;
   reached("txn.wrote_layer_chunk");
