@@ -1,8 +1,11 @@
 #include "harness/crew.h"
 
+#include <linux/futex.h>
 #include <sys/prctl.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
+#include <climits>
 #include <csignal>
 #include <future>
 #include <thread>
@@ -14,7 +17,8 @@
 namespace bench {
 namespace {
 
-constexpr uint64_t start_poll_ns = 10 * millisecond_ns;
+// Time for every member to hear of the start, and to go back to sleep.
+constexpr uint64_t notice_ns = 30 * millisecond_ns, notice_per_member_ns = millisecond_ns / 10;
 constexpr size_t child_result_bytes_max = 1 << 20;
 
 }  // namespace
@@ -29,14 +33,17 @@ Crew::~Crew() {
 uint64_t Crew::start(uint64_t not_before_ns) {
   for (size_t index = 0; index < seats_.size(); ++index) restart(index);
   for (; signals_->ready < size_; sleep_for(millisecond_ns)) reap();
-  signals_->start_ns.set(std::max(now_ns() + 3 * start_poll_ns, not_before_ns));
+  signals_->start_ns.set(std::max(now_ns() + notice_ns + size_ * notice_per_member_ns, not_before_ns));
+  signals_->has_start = 1;
+  syscall(SYS_futex, &signals_->has_start, FUTEX_WAKE, INT_MAX);
   sleep_until(signals_->start_ns.get());
   return signals_->start_ns.get();
 }
 
+// Thousands that polled would leave no core to those that are still opening.
 uint64_t Crew::await_start() {
   ++signals_->ready;
-  while (signals_->start_ns.get() == 0) sleep_for(start_poll_ns);
+  while (signals_->has_start == 0) syscall(SYS_futex, &signals_->has_start, FUTEX_WAIT, 0, nullptr);
   sleep_until(signals_->start_ns.get());
   return signals_->start_ns.get();
 }

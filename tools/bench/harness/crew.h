@@ -57,6 +57,7 @@ class Crew {
   struct Signals {
     std::atomic<size_t> ready;
     Cell<> start_ns;
+    std::atomic<uint32_t> has_start;  // a futex
     FirstMessage failure;
   };
 
