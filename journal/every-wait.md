@@ -134,7 +134,7 @@ SQL's waits get 2 s beyond the busy timeout, and each of its writes there is sev
 
 ## What comes next
 
-- The last group of `naps.txt` still polls.
+- The last group of `naps.txt` still polls. [Openers no longer do](bugs/waiting-openers-poll.md).
 - A forwarded commit cannot be called back, so SQL's busy timeout would have to travel with it as its patience for the gate alone.
 - Every waiter wakes each 100 ms to ask `Options::interrupted`, even if it has none. 2,000 Python threads behind an exclusive transaction took 0.42 cores, in 27,600 wakings a second. But Python, Node and SQL always have such a function,
   and longer naps would leave the survivors of a killed crowd asleep for longer. So it was left.

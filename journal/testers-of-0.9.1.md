@@ -12,8 +12,8 @@ Two models that had written none of the code each had about 20 minutes with the 
 ## Leads that were not tried
 
 - A relay accepts one connection in each turn. So a slow one with a backlog might extend its lease without having answered a promotion. By reading, that needs about a dozen waiting connections and turns that all take nearly 0.5 s, or a flood. It was [real, and is fixed](bugs/relay-that-answered-nobody-kept-its-lease.md).
-- An idle writer under a limit on file size, or one who may not use ext4's reserve, might take up a late sweep, find no room, and expire others' snapshots.
-- 2,000 saturated workers with faults made only 3,000 to 8,000 commits/s, on 0.9.0 too.
+- An idle writer under a limit on file size, or one who may not use ext4's reserve, might take up a late sweep, find no room, and expire others' snapshots. [It could](bugs/killed-writers-leave-no-checkpoint.md).
+- 2,000 saturated workers with faults made only 3,000 to 8,000 commits/s, on 0.9.0 too. [Slow syncs give that](limits-of-0.9.2.md).
 - No test now expects a mark's taken name to be reported.
 
 ## Planted bugs that survived
