@@ -1,6 +1,6 @@
 # Open: a primary that has forgotten an epoch refuses a sound standby
 
-**Found by** [the simulator](../search-of-0.6.md). A script showed it on the real programs, by hundreds of short sessions on a full lagging primary with no relay. Such a primary now takes no commit, so the script has gone.
+**Found by** [the simulator](../search-of-0.6.md). A script showed it on the real programs, by hundreds of short sessions on a full lagging primary with no relay. Such a primary now takes no commit, so the script has gone. The simulator still reaches it with the relay running, as in `--focus standbys --seeds 900226` on 0.9.1.
 The refusal stays, and [the guide](../../docs/guide/standbys.md#refusals) says how to end it.
 
 **Cause.** Once both the log and the epoch are gone, [the primary cannot tell](what-no-host-can-know.md#others-of-the-same-kind) a standby that is only behind from one with a commit that it has lost.
