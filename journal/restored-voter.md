@@ -54,6 +54,9 @@ The first version ended the run at each sign. But root can force a reseed, as so
 Real relays were linked with a count that rose every 4 s on all three at once. In 25 s no run ended, and the slowest of 3,577 commits took 65 ms. A sign that comes within a second of a new link does end the run.
 So with one every 0.7 s the runs kept ending, and the gateway's p99 was 0.4 s, though every answer was right.
 
+A tester, which is a model, then gave false signs while a voter was away, and sound quorums stopped: every listed voter had to echo. Now one that has had no link for twice `link_timeout` is excused.
+That gives up a restore in whose undone second such a voter came back and confirmed a commit. A false sign within those 2 s of a voter's death still ends the run, and must, since that is just how a true one looks.
+
 The sign comes too late or not at all in these cases: in a boot's first three minutes or a relay's first minute, in the last 3 s before the kernel's own reseed, and in the moment that the driver takes to hear of the restore.
 A restored primary also passes the check if only its fallback sender had confirmed the commit, and its relay's own links had carried nothing.
 

@@ -222,13 +222,18 @@ void Node::close_link(const Name& peer) {
 
 // A restore can be so quick that a link outlives it, and that link would prove the run. But no link outlives it to a voter with which
 // this node has confirmed a commit since. So after a sign, the run goes on only once every voter has echoed on a link from before.
+// One that had long been away is excused, or a false sign would stop a cluster that had outlasted its loss.
 void Node::check_machine(const Context& context) {
   const uint64_t signs = engine_->signs_of_restore();
   if (std::exchange(signs_of_restore_, signs) != signs && run_.id != 0) doubt_ = {links_.mark(), context.now};
   if (!doubt_) return;
   const Doubt doubt = *doubt_;
   const auto has_echoed = [&](const Name& name) {
-    return name == name_ || links_.has_echoed(name, doubt.beat, doubt.since - settings_.link_timeout);
+    const auto linked = linked_at_.find(name);
+    const bool was_away =
+        linked == linked_at_.end() || doubt.since - linked->second > 2 * settings_.link_timeout;
+    return name == name_ || (was_away && !links_.is_open(name)) ||
+           links_.has_echoed(name, doubt.beat, doubt.since - settings_.link_timeout);
   };
   if (std::ranges::all_of(record().voters, has_echoed) &&
       std::ranges::all_of(record().next_voters, has_echoed)) {
@@ -250,6 +255,7 @@ void Node::check_history(const Context& context) {
 
 void Node::check_links(const Context& context) {
   for (const Name& peer : links_.peers()) {
+    if (record().peers.contains(peer)) linked_at_[peer] = context.now;
     if (record().peers.contains(host_of(peer)) || stored_.revision == 0) {
       close_if_silent(context, peer);
     } else {

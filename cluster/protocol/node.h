@@ -129,6 +129,7 @@ class Node final : public LinkedNode {
   Run run_;
   uint64_t signs_of_restore_ = 0;
   std::optional<Doubt> doubt_;
+  std::map<Name, Time> linked_at_;           // when it last had a link to each member
   std::optional<Lapse> lapsed_;              // its last run, if that may be resumed
   std::set<uint64_t> resumed_;               // runs, of any member, that must end before this node reports
   std::map<uint64_t, Uncounted> uncounted_;  // by term, from the last opened one on

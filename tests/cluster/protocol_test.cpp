@@ -50,7 +50,7 @@ class Protocol : public testing::Test {
   }
 
   // The image is from before a commit of a and b. No byte passes between the victim and c meanwhile, so that link lives on.
-  void restore_at_once_and_lose(Host& victim, Host& other) {
+  void restore_at_once_and_lose(Host& victim, Host& other, bool is_told = true) {
     victim.deaf_to = {"c"};
     c.deaf_to = {"a", "b"};
     world.run_for(10ms);
@@ -60,7 +60,7 @@ class Protocol : public testing::Test {
     world.run_for(1ms);
     static_cast<Machine&>(victim) = image;
     victim.checked = 0;
-    victim.engine.show_restore();
+    if (is_told) victim.engine.show_restore();
     world.heal_network();
   }
 
@@ -397,6 +397,23 @@ TEST_F(Protocol, AFalseSignOfARestoreBesideAHungVoterStopsNothingForLong) {
   world.run_for(2s);
   ASSERT_NE(world.primary(), nullptr);
   EXPECT_TRUE(commits(*world.primary()));
+}
+
+TEST_F(Protocol, AFalseSignOfARestoreNeedsNeitherEtcdNorAVoterThatIsLongGone) {
+  a.reaches_etcd = b.reaches_etcd = false;
+  world.cut_power(c);
+  world.run_for(4s);
+  for (Host* host : {&a, &b}) host->engine.show_restore();
+  world.run_for(1s);
+  EXPECT_TRUE(commits(a));
+}
+
+TEST_F(Protocol, AStandbyThatHearsOfItsRestoreOnlyOnceThePrimarysLinkIsResetElectsNobody) {
+  restore_at_once_and_lose(b, a, false);
+  world.reset_link(b, "a");
+  world.run_for(50ms);
+  b.engine.show_restore();
+  expect_to_wait_for_a();
 }
 
 TEST_F(Protocol, AFallbackSenderThatIsToldOfARestoreConfirmsNothing) {
