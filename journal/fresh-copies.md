@@ -98,8 +98,8 @@ Each test of `UnstoredWithTheOldDate` that closes fails without its sign, and `U
 
 ## Under a filter of system calls
 
-A first opener that drops the cache then asks `mincore` which pages have stayed, and compares those with the disk. A filter may kill for that call, so there every page counted as cached, and the file was read twice.
-An independent tester (a model) measured 849 MiB for a file of 419 MiB, after a `chmod`. Only the last of these was built.
+A first opener that drops the cache then asks `mincore` which pages have stayed, and compares those with the disk. A filter may kill for that call, so there every page counts as cached, and the file is read twice.
+An independent tester (a model) measured 849 MiB for a file of 419 MiB, after a `chmod`. This is open. Only the last of these ways was built.
 
 | option | verdict |
 |---|---|
@@ -107,8 +107,4 @@ An independent tester (a model) measured 849 MiB for a file of 419 MiB, after a 
 | A read that may not wait | It takes a call for each page, and some kernels start to read what is missing |
 | Skip the comparison | A page that an onlooker has mapped would stay, though the disk may lack it, and commits would be built on it |
 | Take a lease, to show that nobody has the file mapped | Only the owner may, and the handle's own descriptions prevent it |
-| **Ask in a child process** | Chosen. The same open reads 64 MiB from the disk |
-
-The child was first refused because a filter may kill for making one. But a filter that only names calls cannot tell that `clone` from the one by which an open already starts a thread.
-So the price falls on a filter that looks at the flags, and kills for a process. Such a program now ends in that open, as it already did in a restore. Docker's filter allows both calls.
-systemd's `@system-service` lacks `mincore`, so unless the unit adds it, the child is killed and the file is still read twice.
+| Ask in a child process | Built in d0311e60, and undone. The same open read 64 to 128 MiB, but ended the program under Valgrind, or under a filter that kills for a new process |

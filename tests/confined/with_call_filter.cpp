@@ -1,6 +1,6 @@
 // Runs a command under a filter that kills it for the calls which a hardened service may not make. They are those of
 // systemd's groups @privileged, @resources, @debug and @mount that a program could make with no capability.
-// With FORBID_SOCKETS in the environment, it also kills for making a socket, and with FORBID_MINCORE for that call.
+// With FORBID_SOCKETS in the environment, it also kills for making a socket.
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -38,7 +38,6 @@ int main(int /*count*/, char** arguments) {
                                   SYS_umount2,
                                   SYS_setns};
   if (std::getenv("FORBID_SOCKETS") != nullptr) forbidden.push_back(SYS_socket);
-  if (std::getenv("FORBID_MINCORE") != nullptr) forbidden.push_back(SYS_mincore);
   if (wharf::test::filter_calls(forbidden, SECCOMP_RET_KILL_PROCESS)) execvp(arguments[1], arguments + 1);
   std::perror(arguments[1]);
   return 126;

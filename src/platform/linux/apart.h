@@ -1,8 +1,5 @@
-// Work that must open and close a file on which the program may have fcntl locks, or that no child may inherit, or for which a
-// filter of system calls may end the process.
+// Work that must open and close a file on which the program may have fcntl locks, or that no child may inherit.
 #pragma once
-
-#include <functional>
 
 #include "platform/path.h"
 
@@ -18,9 +15,5 @@ namespace wharf::platform {
 // Locks of fcntl belong to a table, so that thread drops none of the program's. Containers allow this, though they
 // refuse unshare.
 void run_apart(int (*work)(void*), void* argument, const Path& path);
-
-// Calls `work` in a child process, which has the same filter and so is ended where this one would be. False then, or if there
-// can be no child. `work` may only make bare system calls, and has none of Wharf's mappings.
-bool succeeds_in_child(const std::function<bool()>& work);
 
 }  // namespace wharf::platform

@@ -1,7 +1,6 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/statfs.h>
-#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -12,7 +11,6 @@
 #include "base/scope_exit.h"
 #include "platform/file.h"
 #include "platform/linux/affinity.h"
-#include "platform/linux/apart.h"
 #include "platform/linux/description.h"
 #include "platform/linux/system_error.h"
 
@@ -35,43 +33,6 @@ bool compare_directly(int descriptor, uint64_t offset, ByteSpan bytes, const aut
   char* blocks = memory.data() + -reinterpret_cast<uintptr_t>(memory.data()) % alignment;
   return read(offset - lead, MutableBytes(blocks, size)) >= lead + bytes.size() &&
          std::equal(bytes.begin(), bytes.end(), blocks + lead);
-}
-
-constexpr uint64_t step = 4 << 20, page_bytes_min = 4 << 10;
-
-// To the end of the last page that is cached, or all if the kernel does not tell. It makes only bare system calls.
-uint32_t cached_bytes_in(int descriptor, uint64_t offset, uint64_t size, uint64_t page_bytes) {
-  const long start = syscall(SYS_mmap, nullptr, size, long{PROT_NONE}, long{MAP_SHARED}, descriptor, offset);
-  if (start == -1) return step;
-  std::array<unsigned char, step / page_bytes_min> states{};
-  const bool is_known = syscall(SYS_mincore, start, size, states.data()) == 0;
-  syscall(SYS_munmap, start, size);
-  const auto last = std::find_if(states.rbegin(), states.rend(), [](int state) { return state % 2 == 1; });
-  return is_known ? (states.rend() - last) * page_bytes : step;
-}
-
-// A filter may end a process for mincore, as systemd's "@system-service" does. So under one a child asks, if that can spare much.
-std::vector<uint32_t> cached_bytes_of_steps(int descriptor, uint64_t begin, uint64_t end) {
-  constexpr uint64_t bytes_worth_a_child = 64 << 20;
-  std::vector<uint32_t> cached(round_up(end - begin, step) / step, step);
-  const uint64_t page_bytes = sysconf(_SC_PAGESIZE);
-  const auto ask = [&](uint32_t* answers) {
-    for (uint64_t offset = begin; offset < end; offset += step)
-      *answers++ = cached_bytes_in(descriptor, offset, std::min(step, end - offset), page_bytes);
-    return true;
-  };
-  if (!has_call_filter()) {
-    const NoFork no_fork;  // since a child would keep the description's locks through a mapping
-    ask(cached.data());
-  } else if (end - begin > bytes_worth_a_child) {
-    const size_t size = cached.size() * sizeof(uint32_t);
-    void* const memory = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
-    if (memory == MAP_FAILED) return cached;
-    const Mapping unmapped_afterwards(static_cast<char*>(memory), size);
-    auto* const answers = static_cast<uint32_t*>(memory);
-    if (succeeds_in_child([&] { return ask(answers); })) std::copy_n(answers, cached.size(), cached.begin());
-  }
-  return cached;
 }
 
 }  // namespace
@@ -99,12 +60,21 @@ bool File::is_on_disk(uint64_t offset, ByteSpan bytes) const {
 }
 
 std::vector<ByteRange> File::cached_ranges(ByteRange whole) const {
-  const uint64_t end = round_up(whole.end(), page_bytes_min);
-  const std::vector<uint32_t> cached_bytes = cached_bytes_of_steps(checked_descriptor(), whole.offset, end);
+  constexpr uint64_t step = 4 << 20, page_bytes_min = 4 << 10;
+  const uint64_t page_bytes = sysconf(_SC_PAGESIZE);
+  const bool may_ask = !has_call_filter();
   std::vector<ByteRange> ranges;
-  for (uint64_t offset = whole.offset; offset < end; offset += step) {
+  for (uint64_t offset = whole.offset, end = round_up(whole.end(), page_bytes_min); offset < end;
+       offset += step) {
     const uint64_t size = std::min(step, end - offset);
-    const uint64_t cached = std::min<uint64_t>(cached_bytes[(offset - whole.offset) / step], size);
+    std::array<unsigned char, step / page_bytes_min> states{};
+    bool is_known = false;
+    const auto ask = [&] {
+      is_known = mincore(map(size, Access::read, offset).data(), size, states.data()) == 0;
+    };
+    if (may_ask) unrecorded("the range then counts as cached", ask, Errc::io);
+    const auto last = std::find_if(states.rbegin(), states.rend(), [](int state) { return state % 2 == 1; });
+    const uint64_t cached = is_known ? std::min<uint64_t>((states.rend() - last) * page_bytes, size) : size;
     if (cached == 0) continue;
     // A page that was written only in part shows as absent, so just a hole is left out. A file's room to grow is one.
     const bool ends_in_hole =

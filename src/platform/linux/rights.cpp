@@ -4,9 +4,11 @@
 #include <linux/posix_acl.h>
 #include <linux/posix_acl_xattr.h>
 #include <linux/securebits.h>
+#include <sched.h>
 #include <sys/prctl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/wait.h>
 #include <sys/xattr.h>
 #include <unistd.h>
 
@@ -18,8 +20,8 @@
 
 #include "base/bytes.h"
 #include "platform/linux/affinity.h"
-#include "platform/linux/apart.h"
 #include "platform/linux/proc.h"
+#include "platform/linux/signals_blocked.h"
 
 namespace wharf::platform {
 namespace {
@@ -296,8 +298,19 @@ void narrow(Rights& file, const Rights& limit) {
 // root has made the file for another user. For a file that is to stay, the call is left to a child.
 enum class Chown { if_root_must, if_permitted };
 
+// The child has the same filter, so it is ended where this process would be. It leaves no core, and since its end sends no
+// signal, the program's own waits do not see it. Its process shares the descriptors, and so keeps none open.
 bool try_chown_in_child(int file, uint32_t uid, uint32_t gid) {
-  return succeeds_in_child([&] { return syscall(SYS_fchown, file, uid, gid) == 0; });
+  const SignalsBlocked blocked;
+  const auto child = static_cast<pid_t>(syscall(SYS_clone, CLONE_FILES, 0L, 0L, 0L, 0L));
+  if (child == 0) {
+    const uint64_t every_signal = UINT64_MAX;
+    syscall(SYS_rt_sigprocmask, SIG_SETMASK, &every_signal, nullptr, sizeof every_signal);
+    syscall(SYS_prctl, PR_SET_DUMPABLE, 0L, 0L, 0L, 0L);
+    syscall(SYS_exit_group, syscall(SYS_fchown, file, uid, gid) == 0 ? 0 : 1);
+  }
+  int status = 0;
+  return child > 0 && uninterrupted([&] { return waitpid(child, &status, __WALL); }) == child && status == 0;
 }
 
 // The owner comes last, since root may lack the right to change the list of another's file.

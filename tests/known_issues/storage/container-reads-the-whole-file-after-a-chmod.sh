@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# A closed database gets a chmod, and is next opened under a system call filter that forbids mincore, as systemd's @system-service does.
+# A closed database gets a chmod, and is next opened under a system call filter, as in most containers.
 # Right: that open, for which all others wait, reads little more than 64 MiB twice. CONTROL=1 leaves out the chmod.
 source "$(dirname "$0")/../lib.sh"
 filter=$project/build/bin/with-call-filter
@@ -12,7 +12,7 @@ with wharf.open("db") as db:
     db.bulk_load(db.table("t"), ((b"%012d" % n, value) for n in range(400_000)))' || cannot "the load failed"
 sleep 0.2
 [[ ${CONTROL:-} == 1 ]] || chmod 640 db
-read_mib=$(FORBID_MINCORE=1 "$filter" python3 -c '
+read_mib=$("$filter" python3 -c '
 import wharf
 def so_far():
     return next(int(line.split()[1]) for line in open("/proc/self/io") if line.startswith("read_bytes"))
