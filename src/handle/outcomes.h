@@ -35,6 +35,15 @@ class Outcomes {
     const Pair last = last_deferred_.load();
     return {number_of(last.key), last.value};
   }
+  // A token settles only its commit, though the ticket may lie past records of the log's own that are yet to be flushed.
+  void note_confirmed(Ticket ticket) {
+    if (const Ticket last = last_ticket(); name_of(ticket) == last.token)
+      told_confirmed_.raise(LogPosition{last.position});
+  }
+  // Whether the handle's transactions must see past `confirmed`, to see its own deferred commits.
+  bool has_deferred_after(LogPosition confirmed) const {
+    return last_deferred() > std::max(confirmed, told_confirmed_.load());
+  }
   // Flushes what was deferred, and stops the background thread for good.
   void finish() { background_.finish(); }
 
@@ -123,6 +132,7 @@ class Outcomes {
   Atomic<uint64_t> doubts_settled_{};
   Atomic<LogPosition> must_see_{};
   Atomic<LogPosition> acknowledged_{};
+  Atomic<LogPosition> told_confirmed_{};
   AtomicPair<LogPosition> last_deferred_{};  // and its token
 
   platform::Mutex rounds_mutex_;

@@ -113,7 +113,7 @@ void Engine::pin(Workspace& workspace, Mode mode, Fresh fresh) {
   const Region& region = handle_.log().region();
   // On a node that is cut off they stay in doubt.
   if (fresh <= Fresh::local && awaits_relay(region)) return workspace.begin(mode, Start::durable);
-  const bool sees_deferred = fresh == Fresh::with_deferred && last_deferred() > handle_.confirmed();
+  const bool sees_deferred = fresh == Fresh::with_deferred && has_deferred();
   const Start start = sees_deferred ? Start::ordered : Start::durable;
   // A round has settled all that is ordered, and an onlooker sees a commit as soon as it is in the log's file.
   const bool settles_all = fresh == Fresh::settled && !awaits_relay(region) && !handle_.log().is_followed();

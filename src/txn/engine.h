@@ -30,7 +30,7 @@ class Engine {
   // Begins every transaction but those of update.h. `options` are for Mode::exclusive, which sees all that is ordered.
   WorkspacePtr begin(Mode mode, Fresh fresh, const ExclusiveOptions* options = nullptr);
 
-  LogPosition last_deferred() { return handle_.outcomes().last_deferred(); }
+  bool has_deferred() { return handle_.outcomes().has_deferred_after(handle_.confirmed()); }
   void await_read_durable(Lane& lane, LogPosition position) {
     settle_read(handle_, &lane.committer(), position, handle_.deadline());
   }

@@ -5,6 +5,9 @@
 
 #include "api/fixture.h"
 #include "base/fail.h"
+#include "base/hooks.h"
+#include "base/scope_exit.h"
+#include "support/handle_of.h"
 #include "wharf/operations.h"
 
 namespace wharf::test {
@@ -57,6 +60,26 @@ TEST_F(Batches, OneThatWritesNothingHasTheTicketOfWhatItSaw) {
   EXPECT_EQ(number(tickets[3]), before.number + 2);
   EXPECT_EQ(many(2, [](Transaction& /*transaction*/, size_t /*index*/) {})[1].token, tickets[3].token);
   EXPECT_EQ(rows()["n"], counter(2));
+}
+
+// The ticket lies past a checkpoint's record, which no flush has stored, and its token names the commit before that.
+TEST_F(Batches, OnceTheTokenOfOneThatWroteNothingIsConfirmedTheHandleSeesOnlyWhatIsDurable) {
+  db().update([&](Transaction& transaction) { transaction.put(table_, "key", "old"); });
+  Database other = Database::open(path());
+  static std::atomic<bool> holds_flushes;
+  holds_flushes = true;
+  instrumented::on_step([](std::string_view step) {
+    while (step == "flush.before_write" && holds_flushes)
+      std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  });
+  std::jthread checkpointer([&] { other.checkpoint(); });
+  const ScopeExit release([]() noexcept { holds_flushes = false; });
+  ASSERT_TRUE(eventually([&] { return handle_of(other).ordered() > handle_of(other).durable(); }));
+
+  db().wait({db().update_deferred([](Transaction& /*transaction*/) {}).token});
+  std::ignore =
+      other.update_deferred([&](Transaction& transaction) { transaction.put(table_, "key", "new"); });
+  EXPECT_EQ(db().begin().get(table_, "key"), "old");
 }
 
 TEST_F(Batches, AWatcherHearsOfAChangeThatALaterOneUndoes) {
