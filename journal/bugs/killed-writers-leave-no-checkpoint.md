@@ -13,6 +13,8 @@ So read-only handles were left out, and beside only those the log still grew to 
 | A writer makes the checkpoint as it opens | One that opens and stays idle would again expire snapshots |
 | **A handle's first commit works on a sweep that is late and that nobody is at** | Chosen. Only a process that commits ever sweeps, as before 0.9.1, and no commit gets past a late sweep without a step of it |
 
+**A wrong step.** At first the backlog that a crash had left counted too, so the first commit after a recovery often made a checkpoint. Two tests of recovery showed that. Now the session must itself have logged a window.
+
 **Cost.** Such a commit waits for up to 250 ms or a quarter of its timeout, and for one step of the sweep at least. A sweep that is late when the last writer dies stays so until the next one comes.
 
 **Tests.** `Footprint.WritersThatAreKilledAfterTheirOnlyCommitStillMakeCheckpoints` and `Footprint.AHandleThatDoesNotCommitLeavesALateSweepAlone`. They replace the two tests of the first fix.
