@@ -124,17 +124,21 @@ void archive_patiently(const archive::ArchiverOptions& options) {
 }
 
 // A cluster must not lose a host for its archive's sake. So only malformed settings are refused, and before it serves.
-// It also serves for as long as the archiver takes to stop, since no other relay can start meanwhile.
+// A lagging primary's relay serves for as long as the archiver takes to stop, since no other can keep its lease meanwhile. Any other stops
+// first, so that the archiver's last round has its host's last commit.
 void run_both(ServiceOptions options, archive::ArchiverOptions archiving) {
   archive::check_settings(archiving.store);
-  std::atomic<bool> archives = false;
-  options.engine.handle.interrupted = [&] { return cli::stop_requested() && !archives; };
+  std::atomic<const Service*> beside_archiver = nullptr;
+  options.engine.handle.interrupted = [&] {
+    const Service* const service = beside_archiver;
+    return cli::stop_requested() && (service == nullptr || !service->leads_alone());
+  };
   Service service(std::move(options));
-  archives = true;
+  beside_archiver = &service;
   const std::jthread archiver([&](const std::stop_token& stop) {
     archiving.store.interrupted = [stop] { return stop.stop_requested() || cli::stop_requested(); };
     archive_patiently(archiving);
-    archives = false;
+    beside_archiver = nullptr;
   });
   unrecorded(
       "it was asked to stop", [&] { service.run(); }, Errc::interrupted);

@@ -214,6 +214,7 @@ void Service::notice_refusals() {
 }
 
 void Service::tend_lagging(Time now) {
+  const ScopeExit note_role([&]() noexcept { leads_alone_ = !enrolment_ && lagging_.leads(); });
   if (enrolment_) return;
   bool has_passed_roll_call = false;
   if (!engine_.has_quorum())

@@ -33,6 +33,7 @@ class Service {
 
   // Returns once EngineOptions::interrupted says so.
   void run();
+  bool leads_alone() const { return leads_alone_; }  // as a lagging primary. Any thread may ask
 
  private:
   void watch(const std::stop_token& stop);
@@ -72,6 +73,7 @@ class Service {
   uint32_t mode_ = 0;                     // as in Condition
   std::mutex mutex_;                      // for all of this object, while `run` runs
   std::exception_ptr failure_;            // of the thread that watches the engine
+  std::atomic<bool> leads_alone_ = false;
   bool has_claimed_name_ = false;
   Time enrol_at_{};
   bool has_forked_elsewhere_ = false;  // as etcd says

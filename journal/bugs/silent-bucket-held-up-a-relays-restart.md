@@ -6,6 +6,6 @@
 
 **Cause.** The relay stopped serving at once, and then waited for its archiver's last round.
 
-**Fix.** It serves until the archiver has ended. A relay that begins again after trouble with its disk, or steps aside for a fork, still waits for the archiver first, since that must close the database too.
+**Fix.** A lagging primary's relay serves until the archiver has ended. At first every relay did, and another tester found that a stopping quorum then confirmed commits after its archivers' last round. A relay that begins again after trouble with its disk, or steps aside for a fork, still waits for the archiver first, since that must close the database too.
 
-**Test.** `Promotion.IsRefusedByARelayThatWaitsForASilentBucketBeforeItStops`.
+**Tests.** `Promotion.IsRefusedByARelayThatWaitsForASilentBucketBeforeItStops` and `ThreeHosts.AVoterThatStopsConfirmsNothing…`.
