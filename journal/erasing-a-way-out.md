@@ -15,6 +15,9 @@ A history fails when an open, an overwrite, an erase, a drop or a checkpoint is 
 
 The seeds were the same in each row, but the kills go by the clock.
 
+The final code also ran 27 histories on ext4 and XFS with 336 power cuts, and lost no commit. Four of those histories ended with no room for the log. In those of an earlier run that we traced, a cut had come while the space changed hands.
+Our first such run cut no power at all, since bash drops the number from `1<>` when it exports a function.
+
 ## The rules
 
 1. **The last free pages are for erases.** A long erase builds before it frees, so something must be kept for it. [The bug](bugs/long-erases-were-refused-on-a-full-disk.md).
