@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "checkpoint/doubtful_blocks.h"
+#include "handle/again_if_expired.h"
 #include "handle/handle.h"
 #include "log/second_copy.h"
 #include "operations/fixture.h"
@@ -798,8 +799,9 @@ class SmallDiskWithAStuckLayer : public SmallDisk {
     large_.erase(large_.lower_bound(key_of(first)), large_.lower_bound(key_of(end)));
   }
 
+  // On a full disk a sweep in the background may end any snapshot.
   void expect_rows(Database& database) const {
-    EXPECT_TRUE(contents_of(database.snapshot())["large"] == large_);
+    EXPECT_TRUE(again_if_expired([&] { return contents_of(database.snapshot()); })["large"] == large_);
   }
 
   Rows large_;
