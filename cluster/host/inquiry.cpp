@@ -2,6 +2,7 @@
 
 #include <csignal>
 #include <future>
+#include <list>
 #include <thread>
 
 #include "host/lease.h"
@@ -12,6 +13,7 @@ namespace {
 
 constexpr Time greeting_wait_max = std::chrono::seconds(1);
 constexpr Time promotion_wait_max = std::chrono::seconds(5);  // since a host that is missed may cost a fork
+constexpr Time head_start = std::chrono::milliseconds(100);   // of one place over the next
 constexpr platform::Nanos asking_gap_max = lease_length / listenings_in_a_lease / 2;
 
 bool may_have_record(const EtcdOptions& etcd, const RelayOptions& options) try {
@@ -20,6 +22,60 @@ bool may_have_record(const EtcdOptions& etcd, const RelayOptions& options) try {
   options.log(printable(refused.what()));
   return true;
 }
+
+// The places that an address stands for. All are asked side by side, since one that is silent says nothing of the others.
+class Places {
+ public:
+  struct Place {
+    Endpoint endpoint;
+    std::optional<Connection> connection{};
+    std::optional<Time> first_dialled_at{};
+    bool has_failed = false;
+    size_t wrong_keys = 0;
+  };
+
+  explicit Places(std::string address) : address_(std::move(address)), answer_(start_look_up(address_)) {}
+
+  // Throws Refused if the look-up has failed. The places that are known outlast that.
+  void take_look_up() {
+    if (!answer_.valid() && (places_.empty() || std::exchange(is_stale_, false)))
+      answer_ = start_look_up(address_);
+    if (!answer_.valid() || answer_.wait_for(Time()) != std::future_status::ready) return;
+    const std::vector<Endpoint> endpoints = answer_.get();
+    places_.remove_if([&](const Place& place) {
+      return !place.connection && std::ranges::count(endpoints, place.endpoint) == 0;
+    });
+    for (const Endpoint& endpoint : endpoints) {
+      if (std::ranges::count(places_, endpoint, &Place::endpoint) == 0) places_.push_back({endpoint});
+    }
+  }
+
+  // Those whose turn has come.
+  std::vector<Place*> to_ask() {
+    std::vector<Place*> due;
+    for (Place& place : places_) {
+      due.push_back(&place);
+      if (!place.first_dialled_at) place.first_dialled_at = steady_now();
+      if (!place.has_failed && steady_now() - *place.first_dialled_at < head_start) break;
+    }
+    return due;
+  }
+
+  void note_failure(Place& place) {
+    place.connection.reset();
+    place.has_failed = true;
+    is_stale_ = true;  // the name may have moved
+  }
+
+  bool are_all_dialled() const { return !places_.empty() && places_.back().first_dialled_at; }
+  bool have_all_failed() const { return std::ranges::all_of(places_, &Place::has_failed); }
+
+ private:
+  std::string address_;
+  std::future<std::vector<Endpoint>> answer_;
+  std::list<Place> places_;
+  bool is_stale_ = false;
+};
 
 enum class Purpose { find_quorum, find_twin, found_quorum, promote, replace };
 
@@ -32,15 +88,21 @@ std::optional<Greeting> greet(const RelayOptions& options, const std::string& ad
                       .from = an_inquirer,
                       .to = the_primary,
                       .address = options.address};
-  Dialer dialer;
-  std::optional<Connection> connection;
-  size_t wrong_keys = 0;
+  Places places(address);
   std::string failure = "it did not greet in time";
   std::optional<platform::Nanos> asked_at;
   bool has_dialled = false;
   const bool promotes = purpose == Purpose::promote || purpose == Purpose::replace;
-  for (Time end = steady_now() + (promotes ? promotion_wait_max : greeting_wait_max);;
-       std::this_thread::sleep_for(options.settings.tick())) {
+  Time end = steady_now() + (promotes ? promotion_wait_max : greeting_wait_max);
+  const auto note_failure = [&](const Refused& refused) {
+    failure = refused.what();
+    if (!places.have_all_failed()) return;
+    has_dialled = true;
+    if (purpose != Purpose::replace) end = std::min(end, steady_now() + greeting_wait_max);
+    // Commits wait meanwhile, and most hosts of a new cluster are not up yet.
+    if (purpose == Purpose::found_quorum) end = std::min(end, steady_now() + options.settings.heartbeat);
+  };
+  for (;; std::this_thread::sleep_for(options.settings.tick())) {
     // A relay may have listened, and so extended its lease, while nobody asked, as during a pause or the first look-up of its name.
     const Time now = steady_now();
     if (const std::optional<platform::Nanos> last = std::exchange(asked_at, platform::uptime());
@@ -48,30 +110,32 @@ std::optional<Greeting> greet(const RelayOptions& options, const std::string& ad
       end = steady_now() + Time(silence_outlasting_a_lease / platform::microsecond);
     if (now >= end) break;
     try {
-      if (connection) {
-        if (auto theirs = connection->greet()) return theirs;
-      } else if (auto socket = dialer.dial(address)) {
-        has_dialled = true;
-        connection.emplace(tls, std::move(*socket), ours, wrong_keys);
-      }
-    } catch (const ReachedItself&) {
-      return Greeting{.from = options.name};
+      places.take_look_up();
     } catch (const Refused& refused) {
-      has_dialled = true;
-      failure = refused.what();
-      if (promotes && dynamic_cast<const OtherVersion*>(&refused) != nullptr)
-        throw Refused("a host of another release is still there, at " + address + "; upgrade it first");
-      if (purpose != Purpose::replace) end = std::min(end, steady_now() + greeting_wait_max);
-      // Commits wait meanwhile, and most hosts of a new cluster are not up yet.
-      if (purpose == Purpose::found_quorum) end = std::min(end, steady_now() + options.settings.heartbeat);
-      if (failure.starts_with(lacks_the_key) && ++wrong_keys >= tls.keys.size()) {
+      note_failure(refused);
+    }
+    for (Places::Place* place : places.to_ask()) {
+      try {
+        if (!place->connection) {
+          place->connection.emplace(tls, dial(place->endpoint), ours, place->wrong_keys);
+        } else if (auto theirs = place->connection->greet()) {
+          return theirs;
+        }
+      } catch (const ReachedItself&) {
+        return Greeting{.from = options.name};
+      } catch (const Refused& refused) {
+        places.note_failure(*place);
+        note_failure(refused);
+        if (promotes && dynamic_cast<const OtherVersion*>(&refused) != nullptr)
+          throw Refused("a host of another release is still there, at " + address + "; upgrade it first");
+        if (!failure.starts_with(lacks_the_key) || ++place->wrong_keys < tls.keys.size()) continue;
         if (purpose == Purpose::find_twin) throw Refused(failure.insert(0, address + ": "));
         if (promotes && !was_removed && dynamic_cast<const NoRelay*>(&refused) == nullptr)
           throw Refused("a relay with another key is still there, at " + address +
                         ", and may be the primary; give both hosts the cluster's key, or stop that relay");
       }
-      connection.reset();  // the name may stand for another place too
     }
+    has_dialled = has_dialled || places.are_all_dialled();
   }
   options.log(printable("no link to " + address + ": " + failure));
   return std::nullopt;

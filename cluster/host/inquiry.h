@@ -17,7 +17,7 @@ bool finds_quorum(const RelayOptions& options);
 void check_no_peer_has_a_quorum(const RelayOptions& options);
 // Whether a relay with this one's name answers at another address. Throws Refused if one there has another key.
 bool finds_twin(const RelayOptions& options, const std::string& address);
-// Greets them all at once, and gives the answers by address. Throws Refused if a host has another release or key, and so cannot say whether
+// Greets them all at once, at every place that each stands for, and gives the answers by address. Throws Refused if a host has another release or key, and so cannot say whether
 // it has a primary. `meanwhile` is called again and again until then. With `outlasts_a_lease`, a host counts as silent only once it has
 // been asked without a break for longer than a lagging primary's lease, even if it refuses connections. At the addresses of `removed` hosts, another
 // key counts as silence, since a new key is how such a host is shut out.

@@ -341,8 +341,13 @@ void Relay::add_link(Descriptor socket, const Name& peer, const std::string& add
 }
 
 void Relay::read(Link& link) {
-  if (!link.has_greeted && steady_now() - link.made_at > options_.settings.link_timeout)
-    throw Refused("it did not greet in time");
+  if (!link.has_greeted) {
+    // Connecting is the first of three round trips. A roll call must get past a name's silent place within the timeout.
+    const Time age = steady_now() - link.made_at, timeout = options_.settings.link_timeout;
+    if (age > timeout || (link.was_dialled && !link.is_ready && age > timeout / 3 &&
+                          !is_connected(link.connection->descriptor())))
+      throw Refused("it did not greet in time");
+  }
   if (!link.is_ready) return;
   if (!link.has_greeted) {
     const auto theirs = link.connection->greet();

@@ -58,6 +58,10 @@ Address::Address(const std::string& text) {
     throw Refused("'" + text + "' is not a host and a port, such as quay.example:7420 or [2001:db8::1]:7420");
 }
 
+bool Endpoint::operator==(const Endpoint& other) const {
+  return size == other.size && std::memcmp(place_of(*this), place_of(other), size) == 0;
+}
+
 std::vector<Endpoint> look_up(const std::string& address) {
   const Address parsed(address);
   const addrinfo hints{.ai_flags = AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
@@ -99,6 +103,12 @@ Descriptor dial(const Endpoint& endpoint) {
   if (connect(dialled.number(), place_of(endpoint), endpoint.size) != 0 && errno != EINPROGRESS)
     refuse_with_errno("reach it");
   return dialled;
+}
+
+bool is_connected(int socket) {
+  sockaddr_storage peer{};
+  socklen_t size = sizeof peer;
+  return getpeername(socket, reinterpret_cast<sockaddr*>(&peer), &size) == 0;
 }
 
 }  // namespace wharf::cluster

@@ -43,6 +43,8 @@ struct Address {
 struct Endpoint {
   sockaddr_storage place;
   socklen_t size;
+
+  bool operator==(const Endpoint& other) const;
 };
 
 // At least one. For a host's name it may wait for seconds.
@@ -53,5 +55,6 @@ Descriptor listen_on(const std::string& address);
 std::optional<Descriptor> accept_from(const Descriptor& listener);
 // Only starts to connect. A later failure shows when the socket is used.
 Descriptor dial(const Endpoint& endpoint);
+bool is_connected(int socket);
 
 }  // namespace wharf::cluster

@@ -1,11 +1,13 @@
 // A host that is told of a later primary stops, and nobody is promoted beside a live one.
 #include <sys/resource.h>
+#include <sys/socket.h>
 
 #include <list>
 #include <thread>
 
 #include "attach/relay_lock.h"
 #include "host/glance.h"
+#include "host/inquiry.h"
 #include "host/lagging_host.h"
 #include "net/connection.h"
 #include "net/relay.h"
@@ -272,6 +274,57 @@ TEST_F(Callers, IdleOnesCostNothingUntilOneMustMakeWay) {
   await("one to be dropped", [&] {
     add_idle(10);
     return dropped_ != 0;
+  });
+}
+
+// The relay is at the second of its name's two addresses. The first drops every packet, since its backlog is full.
+class SilentFirstAddress : public Callers {
+ protected:
+  SilentFirstAddress() {
+    EXPECT_EQ(listen(silent_.number(), 0), 0);
+    filler_.emplace(dial(look_up(name_).front()));
+    pollfd wait{silent_.number(), POLLIN, 0};
+    await("a full backlog", [&] { return poll(&wait, 1, 0) == 1; });
+  }
+
+  std::vector<std::string> addresses_to_ask(Time /*now*/) override { return {name_}; }
+  void hear(const Answer& answer) override {
+    if (answer.from == "a") asked_at_.push_back(answer.asked_at);
+  }
+
+  RelayOptions callers_options() {
+    RelayOptions options = relay().options();
+    options.name = "b";
+    options.listen = options.address = callers_port_.address();
+    options.join = {name_};
+    return options;
+  }
+
+  std::string name_ = "pair.test:" + Address(port_.address()).port;
+  Descriptor silent_ = listen_on(name_);
+  std::optional<Descriptor> filler_;
+  Port callers_port_;
+  std::vector<Time> asked_at_;
+};
+
+TEST_F(SilentFirstAddress, HidesNoHostFromAPromotion) {
+  for (const bool is_forced : {false, true}) {
+    const auto greetings = greet_before_promotion(
+        callers_options(), {name_}, {}, [&] { relay().turn(); }, is_forced);
+    ASSERT_TRUE(greetings.contains(name_));
+    EXPECT_EQ(greetings.at(name_).from, "a");
+  }
+}
+
+TEST_F(SilentFirstAddress, LetsARelayAskAgainWhileTheLastAnswerStillCounts) {
+  StandIn engine;
+  Relay caller(callers_options(), engine);
+  caller.report_to(*this);
+  await("the two rounds of a roll call", [&] {
+    caller.turn();
+    relay().turn();
+    return asked_at_.size() >= 2 &&
+           asked_at_.back() - asked_at_.end()[-2] < caller.options().settings.link_timeout;
   });
 }
 
