@@ -1,3 +1,4 @@
+#include "attach/membership.h"
 #include "files/file_header.h"
 #include "handle/handle.h"
 #include "log/scanner.h"
@@ -334,6 +335,29 @@ TEST_F(Salvage, OfAClosedDatabaseKeepsNoWriterOutAndStartsAgainAfterOne) {
   });
   EXPECT_TRUE(report.losses.empty());
   expected_["late"] = {{"k", "v"}};
+  EXPECT_TRUE(contents_of(target_) == expected_);
+}
+
+TEST_F(Salvage, JoinsNoSessionAfterAVisitorHasLeft) {
+  bool has_visited = false, has_joined = false;
+  const SalvageReport report = salvage(path_, target_, [&](const Progress& /*progress*/) {
+    has_joined = has_joined || Membership(open_file(path_)).has_session();
+    if (std::exchange(has_visited, true)) return;
+    put_rows(Database::open(path_, tiny_options()), "late", expected_["late"] = {{"k", "v"}});
+  });
+  EXPECT_FALSE(has_joined);
+  EXPECT_TRUE(report.losses.empty());
+  EXPECT_TRUE(contents_of(target_) == expected_);
+}
+
+TEST_F(Salvage, EndsThoughVisitorsKeepComing) {
+  int visits = 0;
+  const SalvageReport report = salvage(path_, target_, [&](const Progress& /*progress*/) {
+    if (Membership(open_file(path_)).has_session()) return;
+    put_rows(Database::open(path_, tiny_options()), "late",
+             expected_["late"] = {{"k", std::to_string(++visits)}});
+  });
+  EXPECT_TRUE(report.losses.empty());
   EXPECT_TRUE(contents_of(target_) == expected_);
 }
 

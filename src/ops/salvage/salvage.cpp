@@ -39,6 +39,8 @@ using platform::File;
 
 constexpr uint64_t transaction_bytes = 4 << 20;
 constexpr uint64_t stray_tables_max = 10'000;
+constexpr int closed_tries_max = 3;
+constexpr platform::Nanos closer_wait_max = platform::second;
 
 // Writes to the new database, in transactions of a bounded size.
 class Output {
@@ -518,6 +520,15 @@ std::optional<SalvageReport> try_salvage_closed(const File& source, const Closed
   return std::nullopt;
 }
 
+// A closer writes its mark before it lets go of its locks.
+bool try_freeze(const File& source, platform::Nanos wait) {
+  for (const platform::Nanos end = platform::now() + wait; !Membership(source).try_freeze();
+       platform::sleep_for(platform::millisecond)) {
+    if (platform::now() >= end || !closed_mark_of(source)) return false;
+  }
+  return true;
+}
+
 SalvageReport salvage_file(const std::filesystem::path& source, const std::filesystem::path& target,
                            const OnProgress& on_progress) {
   const platform::Path target_path = platform::resolve_output(target);
@@ -525,13 +536,17 @@ SalvageReport salvage_file(const std::filesystem::path& source, const std::files
       platform::File::open(platform::resolve_source(source.string()), platform::Access::read);
   if (!file) fail(Errc::not_found, source.string(), "there is no such file; check the path");
 
-  if (!Membership(*file).try_freeze()) return salvage_in_use(*file, target_path, on_progress);
-  if (const std::optional<ClosedMark> mark = closed_mark_of(*file)) {
-    std::optional<SalvageReport> report = try_salvage_closed(*file, *mark, target_path, on_progress);
-    return report ? std::move(*report) : salvage_in_use(*file, target_path, on_progress);
+  // Even a reader may leave a new closed mark. To join is the last resort, since a stopped member's session cannot tell its latest commit.
+  for (int tries = 0; tries < closed_tries_max && try_freeze(*file, tries == 0 ? 0 : closer_wait_max);
+       ++tries) {
+    const std::optional<ClosedMark> mark = closed_mark_of(*file);
+    if (!mark) {
+      legacy::show_at_work(*file);  // or an upgrade that waits for us would blame an older release
+      return copy_out(*RawPages::open(*file, on_progress), target_path, on_progress);
+    }
+    if (auto report = try_salvage_closed(*file, *mark, target_path, on_progress)) return std::move(*report);
   }
-  legacy::show_at_work(*file);  // or an upgrade that waits for us would blame an older release
-  return copy_out(*RawPages::open(*file, on_progress), target_path, on_progress);
+  return salvage_in_use(*file, target_path, on_progress);
 }
 
 }  // namespace
