@@ -13,6 +13,11 @@ Each row is one run of `scripts/shake`, which leaves out the simulators, the mod
 | ASan | 0.9.1 | 3,084 | 1 | 4 |
 | TSan, with the suites of C, SQLite, trees and diagnostics, which CI leaves out there | 0.9.1 | 2,205 | 1 | 6 |
 | plain, new and changed tests in C++ | addea420 | 80 | 15 | 0 |
+| ASan, the same in five suites | de4e8cca | 82 | 8 | 0 |
+| TSan, the same in three suites | de4e8cca | 51 | 12 | 0 |
+
+In the last two rows one test was skipped under ASan, and the four of `ShortLog` were stopped after 2 to 8 rounds. By hand, with the same sleeps and only in the plain build, the new tests of late sweeps and of the search ran 200 times, those of full disks 30 times, and the last new ones of `operations` 40 times.
+Later tests of clusters, and the changed ones in Python, Node and SQL on rows, were not repeated.
 
 One or two rounds find only what fails often. The long tests took three times as long as in CI under TSan, and a tenth of them over five times.
 
@@ -20,12 +25,13 @@ One or two rounds find only what fails often. The long tests took three times as
 
 | test | cause | done |
 |---|---|---|
-| `ShortLived.ThousandsOfProcesses…`, under ASan | [An open searched every process of the machine](bugs/newcomer-searches-all-processes-in-vain.md). The first guess, a thread of low priority, was wrong | The engine was fixed |
+| `ShortLived.ThousandsOfProcesses…`, under ASan | [An open searched every process of the machine](bugs/newcomer-searches-all-processes-in-vain.md). The first guess, a thread of low priority, was wrong | The engine was fixed. With six copies on two cores the oldest child had lived for up to 10 s, and now for 0.5 s, though the machine then had fewer processes |
 | Both `Mixtures.OfTwo…Files…` and `LogBytes.TheLogMayEndInsideASegment…`, under both sanitizers | They ran out of their 300 s. In CI they took up to 142 s | They are split, into four and four, with the same cases |
 | `LongReader.ItsSpaceIsGivenBackAfterEveryoneIsKilled` and `SmallDisk.ThatIsFullTakesOverwritesFromSessionAfterSession`, under TSan | A child outlasted its 60 s. Each takes 12 s in CI, so slowness explains it, but a hang was not ruled out | Nothing. Each then passed 8 more runs |
 | `sqlite.Neighbours.TheDefaultVfsDoesNotLeaveAFile…`, under TSan | Its child exits with a connection open on purpose, which TSan reports as a leaked thread | Nothing. CI does not run that suite there |
 | `Store.WithNoRoomToGrow…` | Its child had 60 s for 9,655 syncs | Each commit now has that limit. With syncs of 8 ms the old test failed, and the new one passed |
 | Three of `FailingDisk` | An early write-back stored the page that was to fail | The disk fails before the page is written. With a forced write-back all three failed before, and pass now. They passed 210 shaken runs |
+| The new `SmallDiskWithAStuckLayer.TakesLongErasesOfItsTable`, in 3 of 126 shaken runs | On a full disk a sweep may end the snapshot that it compares | Its author had it read again, with the same comparison. It then passed 96 runs |
 | `Limits.FourThousandHandles…` | **Still not known.** It passed 120 runs on one crowded core, and one under ASan | It is a known issue |
 
 ## Planted bugs
@@ -67,9 +73,11 @@ Each batch began at the next multiple of 10,000,000, and had two processes for 1
 | eaa47796 | 71010000000 | 71060000000 | 8,919 | 7,343 | 1,245 | 6,000 |
 | 80b26121 | 71070000000 | 71220000000 | 21,808 | 28,589 | 14,647 | 6,000 |
 | addea420 | 71230000000 | 71280000000 | 9,601 | 0 | 7,212 | 6,000 |
-| e201aaba | 71290000000 | 71300000000 | 0 | 7,804 | 1,445 | 0 |
+| e201aaba | 71290000000 | 71330000000 | 5,166 | 15,836 | 2,133 | 0 |
+| 87b59885 | 71340000000 | 71350000000 | 5,429 | 0 | 937 | 0 |
+| 141c402a | 71360000000 | 71370000000 | 5,948 | 0 | 0 | 6,000 |
 
-About 28,000 more, from 72000000000 to 72300002000, were aimed at what had just been changed. That is far from the million that a release should have.
+`wharf-cluster-sim` was that of 0.9.1 up to addea420, and that of e201aaba afterwards. About 34,000 more, from 72000000000 to 72400004000, were aimed at what had just been changed. That is far from the million that a release should have.
 
 | seed | cause | done |
 |---|---|---|
@@ -99,6 +107,9 @@ These verdicts come from reading.
 | Those that call `Site::start_cut_off` | As strict. The relay also cannot dial, and no assertion changed |
 | `CachedDamagedNonces`, `ReaderOfAnImage`, `StandbysArchive`, `ClusterArchive` and `thread_state.py` | As strict or stricter |
 | The two of `Footprint` on late sweeps | As strict, for the new rule. A third had been deleted with them though its subject remains, and is back |
+| `Checkpoints.OfARecoveryStartOnlyOnce…` | As strict. Its window is wider, so that an opener still has a checkpoint to make, and it asserts the same |
+| `SmallDiskWithAStuckLayer` and `ADropThatIsStillQueued` | Stricter. They compare the rows where their forerunners counted them, and add kinds of commit |
+| The tests of a child that asks which pages are cached | Deleted with that change, which was taken back |
 
 ## Tests with their fixes taken out
 
