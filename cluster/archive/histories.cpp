@@ -154,15 +154,25 @@ bool has_tag(const Stretch& stretch, uint64_t tag) {
          });
 }
 
-// The epochs of a cluster whose operator names the primary. Their numbers come from clocks, so only descent orders two of them.
+// The epochs of a cluster whose operator names the primary. Their numbers come from clocks, so only descent proves their order.
 class Reigns {
  public:
   explicit Reigns(Catalog& catalog) : catalog_(catalog), reigns_(names_in<ReignName>(catalog.store())) {}
 
-  // Whether it ends in another reign than `other` does, and has a commit of that one.
+  // Whether it has a commit of the reign in which `other` ends, and has gone on to another.
   bool has_replaced(Stretch& stretch, const Stretch& other) const {
     const uint64_t own = epoch_of(stretch), others = epoch_of(other);
     return own != 0 && own != others && has_commit_of(stretch, others);
+  }
+  // The same as far as the notes tell. It may have left its cluster since, and the commits that the two share may have no note.
+  bool may_have_replaced(Stretch& stretch, const Stretch& other) const {
+    const uint64_t others = epoch_of(other);
+    std::set<uint64_t> later;
+    for (const ReignName& reign : reigns_) {
+      if (others != 0 && reign.epoch > others) later.insert(reign.epoch);
+    }
+    return has_replaced(stretch, other) ||
+           std::ranges::any_of(later, [&](uint64_t epoch) { return has_commit_of(stretch, epoch); });
   }
   bool has_commit_of(Stretch& stretch, uint64_t epoch) const {
     return std::ranges::any_of(reigns_, [&](const ReignName& reign) {
@@ -216,7 +226,7 @@ std::vector<End> unreplaced_among(Catalog& catalog, const std::vector<End>& ends
     // A primary that was replaced may go on for long, and its clock may be ahead. Only a new promotion makes it a successor.
     const auto replaces_it = [&](Stretch& other) {
       return &other != &stretch && takes_place_of(catalog, other, stretch, stretches, needed) &&
-             !reigns.has_replaced(stretch, other);
+             !reigns.may_have_replaced(stretch, other);
     };
     if (std::none_of(stretches.rbegin(), stretches.rend(), replaces_it)) latest.push_back(stretch.end);
   }

@@ -11,6 +11,7 @@ A second find had the same cause. After two forced promotions, the true primary 
 **Fix.** Only descent orders two reigns: one has replaced another if its history has a commit of that one. A yield counts only for such a successor, and the replaced history does not take that one's place. So the restore asks for a point.
 
 **A wrong first fix** compared the reigns' numbers. But those come from clocks too, and it would have kept a dead history among the latest for good. A second let the replaced history count again once all of it came later, and a tester reached that through a gap. It now takes a new promotion.
+The next tester found that a successor which had left its cluster, or whose archive began after its promotion, did not count. So a higher number now protects a history too, though it still passes over none.
 
 **Cost.** After forced promotions of hosts that never shared an epoch, a yield no longer settles which is the latest. Plain restores are then refused until pruning has passed the older history, and `--until` works meanwhile.
 

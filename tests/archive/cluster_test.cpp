@@ -120,6 +120,11 @@ TEST_F(ClusterArchive, TakesNoReplacedPrimaryForItsSuccessorsSuccessor) {
   (void)database();
   b_.expect_command({"promote", "--accept-loss"}, 0, "is the primary now");
   keep_lease(database());
+  write();
+  take_base();
+  database_.reset();
+  b_.expect_command({"remove", "a"}, 0, "");
+  b_.expect_command({"leave"}, 0, "");
   const State newest = write();
   take_base();
 
