@@ -40,7 +40,9 @@ A block may span awaits, so the coroutines that its thread makes are not all its
 | | **Refuse it if the frame is discarding a call's result** | Chosen. That is the slip of calling a generator as a plain function |
 
 A tester then hid the transaction in nine ways, since the search knew containers by a list of exact types, passed over large ones, and entered no special method. It now enters every object of the modules that make containers, iterators and wrappers,
-with their subclasses. To enter every object of Python's own would refuse sound work, since a future, a logger or an exception leads to the block's own frame. To enter every special method was wrong too: a class's `__enter__` then excused all work that held it, and a data class's `__repr__` accused all. Only those for calls, items and iteration are entered. An assignment excuses a name only in work that begins a transaction, and never in a constructor.
+with their subclasses. To enter every object of Python's own would refuse sound work, since a future, a logger or an exception leads to the block's own frame. To enter every special method was wrong too: a class's `__enter__` then excused all work that held it, and a data class's `__repr__` accused all. Only those for calls, items, attributes and iteration are entered, with a class's constructors, and `__enter__` if the work has a `with`. An assignment excuses a name only in work that begins a transaction, and never in a special method.
+
+Three testers in turn found both slips and needless refusals in this search, so expect more of each. The third also showed that a commit walked every task of the loop, at 14 ms beside 10,000. It now looks only at those that were started in a transaction, and at the loop's callbacks and timers.
 
 The first search skipped objects that the collector does not track. Those include a suspended frame, and a dictionary that holds only a transaction. The tests passed on Python 3.10, 3.11 and 3.13.
 

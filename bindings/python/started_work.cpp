@@ -70,8 +70,12 @@ void note_new_tasks(PyTypeObject& type) {
   pythons = std::exchange(type.tp_init, [](PyObject* task, PyObject* arguments, PyObject* keywords) {
     if (pythons(task, arguments, keywords) != 0) return -1;
     const Ref noted(guarded([&] {
-      const bool has_tokens = PyTuple_GET_SIZE(tokens_here().get()) != 0;
-      return has_tokens ? own(PyObject_CallMethod(judge, "note_started", "(O)", task)) : none();
+      const Ref tokens = tokens_here();
+      for (Py_ssize_t at = 0; at < PyTuple_GET_SIZE(tokens.get()); ++at) {
+        if (transaction_of(PyTuple_GET_ITEM(tokens.get(), at)) != nullptr)
+          return own(PyObject_CallMethod(judge, "note_started", "(O)", task));
+      }
+      return none();
     }));
     return noted ? 0 : -1;
   });
@@ -147,11 +151,16 @@ void end_watch(PyObject* transaction) noexcept {
   PyErr_Restore(raised[0], raised[1], raised[2]);
 }
 
+bool has_passed_on_token(PyObject* transaction) {
+  PyObject* const token = Holder::of(transaction).token.get();
+  return token != nullptr && Py_REFCNT(token) > 1;
+}
+
 void refuse_started_work(PyObject* transaction) {
   if (const Ref& handovers = Holder::of(transaction).handovers)
     own(PyObject_CallMethod(threads_judge, "refuse_unfinished", "OO", handovers.get(), transaction));
+  if (!has_passed_on_token(transaction)) return;
   PyObject* const token = Holder::of(transaction).token.get();
-  if (token == nullptr || Py_REFCNT(token) == 1) return;
   for (const char* const check : {"refuse_pending_work", "refuse_failed_tasks"})
     own(PyObject_CallMethod(judge, check, "OO", transaction, token));
 }

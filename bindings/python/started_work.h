@@ -12,6 +12,7 @@ namespace wharf::python {
 void begin_watch(PyObject* transaction);
 bool is_watched_from_here(PyObject* transaction);  // by this very task or thread
 void end_watch(PyObject* transaction) noexcept;
+bool has_passed_on_token(PyObject* transaction);  // after end_watch: whether any work may be left
 // After end_watch. Raises TypeError for such a task or callback that is pending, or a task whose failure nobody has asked about.
 // It waits a moment for other threads, and raises if their work does not end, or fails unheard.
 void refuse_started_work(PyObject* transaction);

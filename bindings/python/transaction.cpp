@@ -124,11 +124,10 @@ Ref rollback_to(TransactionObject& self, const Arguments& arguments) {
 // For a block, or a transaction of wharf.aio. If it raises, the transaction has been rolled back.
 void refuse_unfinished_work(PyObject& object) {
   TransactionObject& self = Holder::of(&object);
-  constexpr Py_ssize_t callers_references = 2;
   end_watch(&object);
   try {
     if (self.writer == nullptr) return;
-    if (Py_REFCNT(&object) > callers_references) refuse_queued_work(&object);
+    if (has_passed_on_token(&object)) refuse_queued_work(&object);
     refuse_started_work(&object);
   } catch (const Raised&) {
     close(self);

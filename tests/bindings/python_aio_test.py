@@ -42,7 +42,7 @@ class Aio(unittest.IsolatedAsyncioTestCase):
             txn.commit()
 
         for begin in self.db.begin, lambda: self.db.blocking.begin().__enter__():
-            for commit in self.db.commit, commit_plainly:
+            for commit in self.db.commit, commit_plainly, lambda txn: asyncio.shield(self.db.commit(txn)):
                 txn = begin()
                 txn.put(self.table, b"debit", b"")
                 task = await self.start(credit(txn))
@@ -50,6 +50,25 @@ class Aio(unittest.IsolatedAsyncioTestCase):
                     await commit(txn)
                 task.cancel()
         self.assertEqual(self.rows(), {})
+
+    async def test_work_that_was_cancelled_or_a_generator_that_was_left_stops_no_commit(self):
+        async def watchdog(txn):
+            await asyncio.sleep(3600)
+            txn.rollback()
+
+        async def rows(txn):
+            yield txn
+            await asyncio.sleep(3600)
+
+        txn = self.db.begin()
+        txn.put(self.table, b"k", b"v")
+        begun = await self.start(watchdog(txn))
+        for task in begun, asyncio.create_task(watchdog(txn)):
+            task.cancel()
+        async for _ in rows(txn):
+            break
+        await self.db.commit(txn)
+        self.assertEqual(self.rows(), {b"k": b"v"})
 
     async def test_another_task_or_thread_may_commit_for_the_one_that_began(self):
         for commit in self.db.commit, lambda txn: asyncio.to_thread(txn.commit):

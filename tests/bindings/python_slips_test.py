@@ -354,6 +354,24 @@ class Bodies(DatabaseTest):
             def __getitem__(self, key: object) -> wharf.Transaction:
                 return self.txn
 
+            def __enter__(self) -> wharf.Transaction:
+                return self.txn
+
+        variable: contextvars.ContextVar[wharf.Transaction] = contextvars.ContextVar("txn")
+
+        class Accounts:
+            def __init__(self, _: object) -> None:
+                self.txn = variable.get()
+
+        def enter(store: typing.Any) -> None:
+            with store:
+                pass
+
+        async def by_constructor(txn: wharf.Transaction) -> None:
+            variable.set(txn)
+            del txn
+            await later(Accounts, None)
+
         async def later(use: Callable[[typing.Any], object], given: object) -> None:
             await asyncio.sleep(3600)
             use(given)
@@ -380,6 +398,8 @@ class Bodies(DatabaseTest):
             lambda txn: start(id, {**{n: [] for n in range(9000)}, -1: [txn]}),
             lambda txn: start(lambda store: store[0], Store(txn)),
             lambda txn: start(lambda store: Store.__init__(store, store.txn), Store(txn)),
+            lambda txn: start(enter, Store(txn)),
+            lambda txn: asyncio.create_task(by_constructor(txn)),
             lambda txn: asyncio.create_task(drain(steps(txn))),
             lambda txn: asyncio.create_task(asyncio.sleep(3600)).add_done_callback(lambda _: txn),
             lambda txn: asyncio.gather(fail(txn), fail(txn)),
@@ -474,6 +494,7 @@ class Bodies(DatabaseTest):
             lambda txn: Worker().start(),
             timer,
             lambda txn: joined(lambda: txn.put(self.table, b"credit", None)),  # type: ignore[arg-type]
+            lambda txn: joined(lambda: txn and sys.exit("no such account")),
             lambda txn: joined(lambda: Worker().start()),
             lambda txn: pool.submit(credit, txn),
             lambda txn: pool.submit(credit, txn=txn),  # it stays in the queue
@@ -518,7 +539,7 @@ class Bodies(DatabaseTest):
         def body(txn: wharf.Transaction) -> None:
             has_written = threading.Event()
             threading.Thread(target=may_go_on.wait).start()
-            leaver = threading.Thread(target=sys.exit, args=[txn])
+            leaver = threading.Thread(target=lambda: txn and sys.exit())
             leaver.start()
             leaver.join()
             with ThreadPoolExecutor(1) as pool:

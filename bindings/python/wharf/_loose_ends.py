@@ -119,6 +119,11 @@ def refuse_generators(txn: object, body: object, start: object) -> None:
             refuse(work)
 
 
+def is_being_cancelled(task: object) -> bool:
+    waiter = getattr(task, "_fut_waiter", None)
+    return getattr(task, "_must_cancel", False) or (waiter is not None and waiter.cancelled())
+
+
 def queued_work(txn: object) -> list[tuple[object, object]]:
     """The callbacks, and tasks that have not begun, of this thread's event loop, each with its arguments."""
     asyncio = sys.modules.get("asyncio")
@@ -127,6 +132,8 @@ def queued_work(txn: object) -> list[tuple[object, object]]:
     for handle in list(getattr(loop, "_ready", ())):
         work, arguments = handle._callback, handle._args
         if get_coroutine := getattr(getattr(work, "__self__", None), "get_coro", None):
+            if is_being_cancelled(work.__self__):
+                continue
             work = get_coroutine()
             if type(work) is not CoroutineType or inspect.getcoroutinestate(work) != inspect.CORO_CREATED:
                 continue

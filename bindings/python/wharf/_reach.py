@@ -23,11 +23,14 @@ _MODULES_OF_HOLDERS = {
     "asyncio.queues",
 }
 _NO_HOLDERS = (BaseException, type, ModuleType)  # an exception leads to the frame of the block
+_GENERATOR_CLOSER = "async_generator_athrow"  # which asyncio queues after a `break` out of `async for`
 # Python calls these without naming them. Others, such as `__repr__`, name what work does not use.
 _UNNAMED_CALLS = {
     "__call__", "__getitem__", "__setitem__", "__delitem__", "__getattr__", "__iadd__",
-    "__iter__", "__next__", "__aiter__", "__anext__", "__await__",
+    "__iter__", "__next__", "__aiter__", "__anext__", "__await__", "__setattr__", "__get__", "__set__",
 }
+_CONSTRUCTORS = {"__new__", "__init__", "__post_init__"}  # count only for a class
+_WITH_OPERATIONS = {"SETUP_WITH", "BEFORE_WITH", "BEFORE_ASYNC_WITH", "LOAD_SPECIAL"}
 _WAYS_TO_BEGIN = {"begin", "begin_exclusive", "update", "update_deferred", "update_many"}
 
 
@@ -39,12 +42,14 @@ def _names_in(code: CodeType) -> tuple[frozenset[str], frozenset[str]]:
     for instruction in dis.get_instructions(code):
         if instruction.opcode in dis.hasname:
             (assigned if instruction.opname.startswith("STORE") else read).add(instruction.argval)
+        if instruction.opname in _WITH_OPERATIONS:
+            read |= {"__enter__", "__aenter__"}
     for inner in code.co_consts:
         if type(inner) is CodeType:
             read |= _names_in(inner)[0]
             assigned |= _names_in(inner)[1]
-    # A constructor assigns to a new object.
-    return frozenset(read), frozenset(assigned if code.co_name != "__init__" else ())
+    # A special method may never run, or may assign to a new object.
+    return frozenset(read), frozenset(() if code.co_name.startswith("__") else assigned)
 
 
 def _is_pythons_own(module: object) -> bool:
@@ -54,7 +59,7 @@ def _is_pythons_own(module: object) -> bool:
 
 def _is_holder(kind: type) -> bool:
     """A container, an iterator, a cell, a method or the like, or a subclass of one."""
-    return not issubclass(kind, _NO_HOLDERS) and any(
+    return kind.__name__ != _GENERATOR_CLOSER and not issubclass(kind, _NO_HOLDERS) and any(
         each.__flags__ & _MAY_HOLD_OTHERS and each.__module__ in _MODULES_OF_HOLDERS for each in kind.__mro__
     )
 
@@ -146,8 +151,9 @@ class _Search:
                 self.add(held)
             else:  # a list gives its items backwards
                 self.data += held[:_ITEMS_MAX] if isinstance(each, list) else held[-_ITEMS_MAX:]
+        is_class = issubclass(type(each), type)
         for name, value in _attributes_of(each):
-            if type(name) is str and name in self.read:
+            if type(name) is str and (name in self.read or (is_class and name in _CONSTRUCTORS)):
                 self.add([value], name)
             else:
                 self.unread.setdefault(name, []).append(value)
@@ -179,8 +185,8 @@ class Searches:
         function = function.__code__ if type(function) is FunctionType else object()
         search = self.by_function.pop(function, None) or _Search(self.txn, context)
         search.context = context
-        if search.finds(work):
-            return True
-        if not search.queue and not search.data and not search.found_as:
-            self.by_function[function] = search
+        search.finds(work)
+        if search.found_as or search.queue or search.data:  # other calls' names may have led there
+            return would_find(work, self.txn, context)
+        self.by_function[function] = search
         return False

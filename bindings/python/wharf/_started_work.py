@@ -10,7 +10,7 @@ from collections.abc import Iterator
 from types import FrameType, GeneratorType
 from typing import Any
 
-from wharf._loose_ends import refuse
+from wharf._loose_ends import is_being_cancelled, refuse
 from wharf._reach import would_find
 
 tokens: contextvars.ContextVar[tuple[object, ...]] = contextvars.ContextVar("wharf")
@@ -20,6 +20,10 @@ started_tasks = weakref.WeakValueDictionary[int, Any]()
 
 def note_started(task: object) -> None:
     started_tasks[id(task)] = task
+
+
+def _started_tasks() -> list[Any]:
+    return [task for task in (each() for each in started_tasks.valuerefs()) if task is not None]
 
 
 def _context_of(task: Any) -> contextvars.Context:
@@ -46,7 +50,11 @@ def _pending_work() -> Iterator[tuple[object, list[object], contextvars.Context]
     for handle in [*getattr(loop, "_ready", ()), *getattr(loop, "_scheduled", ())]:
         if not handle.cancelled():
             yield handle._callback, [handle._callback, handle._args], handle._context
-    for task in asyncio.all_tasks(loop) - {asyncio.current_task(loop)}:
+    for task in _started_tasks():
+        if task.done() or task.get_loop() is not loop or task is asyncio.current_task(loop):
+            continue
+        if is_being_cancelled(task):
+            continue
         yield task, [task.get_coro()], _context_of(task)
         for callback, context in getattr(task, "_callbacks", None) or ():
             yield callback, [callback], context
@@ -64,9 +72,7 @@ def refuse_failed_tasks(txn: object, token: object) -> None:
     if getattr(asyncio, "_get_running_loop", lambda: None)() is None:
         return
     block = sys._getframe().f_back
-    started = [each() for each in started_tasks.valuerefs()]
-    task: Any
-    for task in [*started, *(block.f_locals.values() if block else ())]:
+    for task in [*_started_tasks(), *(block.f_locals.values() if block else ())]:
         is_future = issubclass(type(task), asyncio.Future)
         if is_future and token in tokens_of_failed(task) and would_be_missed(task, txn):
             refuse(task)

@@ -48,8 +48,11 @@ def _follow_thread(thread: threading.Thread, owners: list[Handovers]) -> None:
     def run_watched(_: threading.Thread) -> None:
         vars(thread).pop("run", None)
         tokens.set(inherited)
-        with contextlib.suppress(SystemExit):
+        try:
             run()
+        except SystemExit as leaving:
+            if leaving.code not in (None, 0):
+                raise
         has_succeeded.set()
         _forget(thread, owners)
 

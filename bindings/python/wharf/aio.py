@@ -161,9 +161,12 @@ class Database:
             raise failure
         return result
 
-    async def commit(self, txn: wharf.Transaction) -> None:
+    def commit(self, txn: wharf.Transaction) -> Coroutine[Any, Any, None]:
         """Commit a transaction from `begin`, durably."""
-        txn._prepare_commit()
+        txn._prepare_commit()  # in the caller's task, since `wait_for` may run the rest in another
+        return self._commit_begun(txn)
+
+    async def _commit_begun(self, txn: wharf.Transaction) -> None:
         try:
             await self._commit(lambda _: (None, txn.commit_deferred()), has_body=False)
         except wharf.BusyError:
