@@ -140,8 +140,18 @@ void Client::dispatch(Action action) {
   }
 }
 
+// The ticket of a transaction that wrote nothing stands for the commits that it saw, and may lie past the log's own records.
 Position Client::floor_for_writing() const {
-  return std::max(world_.history.durable(), ticket_.value_or(Ticket{}).position);
+  const History& history = world_.history;
+  const Position own = ticket_.value_or(Ticket{}).position;
+  if (ticket_wrote_ || own <= history.durable()) return std::max(history.durable(), own);
+  Position floor = history.durable();
+  for (const Record& seen : history.records()) {
+    if (seen.epoch == history.epoch() && seen.outcome == Record::ordered && seen.position != seen.snapshot &&
+        seen.position <= own)
+      floor = std::max(floor, seen.position);
+  }
+  return floor;
 }
 
 Record& Client::begin_record(const Snapshot& snapshot, Position floor, bool is_durable) {
