@@ -85,6 +85,7 @@ Each batch began at the next multiple of 10,000,000, and had two processes for 1
 | `--onlookers`, 71090000974 | The check of "no longer known", above | The checker was fixed |
 | `--focus quorum`, 71130000191 | [An archiver denied a copy's commit](bugs/archiver-denies-a-copys-commit.md) | The engine was fixed |
 | 71240002301 | [An opener napped too long between knocks](bugs/waiting-openers-poll.md), by a reading of its trace | Its author had fixed that already |
+| 71370002382 | After the token of a batch that wrote nothing was confirmed, a transaction began before that ticket's position. No commit lay between the two. The engine had just been changed to do so | **The checker was loosened.** For such a ticket it demands the last known commit up to its position. `miss_own_deferred_commit` is still caught, by seed 5 |
 | `--focus standbys`, 900226, from another model | The forgotten epoch, above | The operator was added |
 
 ## Checks that earlier releases had weakened
