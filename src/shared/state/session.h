@@ -6,7 +6,7 @@
 namespace wharf {
 
 inline constexpr uint64_t shared_magic = 0x6D68'7366'7261'6857;  // "Wharfshm"
-inline constexpr uint32_t shared_layout_version = 14;
+inline constexpr uint32_t shared_layout_version = 15;
 
 // The start of the memory. The first opener writes it last of all, and nobody changes it but
 // a later first opener, who clears `session` (attach/handover.h).
