@@ -60,6 +60,7 @@ The first search skipped objects that the collector does not track. Those includ
 Importing the pools with the package would double its time, so they are wrapped once the program has imported `concurrent.futures`. A pool is missed in the very body that first imports that.
 A tester found that the first version broke every thread under a tracing library that wraps `run` too, and missed a `submit` that had been bound earlier. So `run` stays a method, and the pools' work items are wrapped in the place of `submit`.
 To search a thread's frames would find what it has taken from a queue, but a worker keeps its last job in a variable, so sound bodies would be refused.
+The wrapper of an item must drop it before it returns, as Python's own does, or a failed job keeps its variables until a collection.
 A future that is done is forgotten, so a long transaction that feeds a pool keeps no arguments.
 
 ## What is still not refused

@@ -11,7 +11,7 @@ Rank 1 is lost data or a wrong answer, 3 a crash or stop, and 4 another broken p
 | 2 | The fixes of archives, onlookers and Python | 244 restores during promotions, and 39,000 confirmations | 3, 2, 1 |
 | 2 | The fixes of clusters | Six rolling upgrades from 0.9.0 and 0.9.1, 43 forced promotions, and 425 power cuts in commands | 1, 3, 2 |
 | 2 | The fixes of opens, salvage and crowds | 600,000 commits, 181 salvages, and ten filters of system calls | 1, 1, 2 |
-| 3 | The next fixes of Python, archives and SQL on standbys | T3B | 2, 1, 1 |
+| 3 | The next fixes of Python, archives and SQL on standbys | 26 programs in Python, 440,000 commits through failovers, and 12 promotions | 2, 3, 2 |
 | 3 | The fixes of full disks and late checkpoints | T3A |
 
 No recorded load lost a confirmed commit. The finds of rank 1 lay in which history an archive takes for the latest, in promotions, in Python's unfinished work, and in two stale reads. Each has its file in bugs/.

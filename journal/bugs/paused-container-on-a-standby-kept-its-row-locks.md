@@ -8,6 +8,7 @@
 
 **Fix.** The relay marks the requests of one that it cannot see, and the primary treats that holder as doubtful. A primary of 0.9.1 does so too, but for a transaction's last step.
 
-**Cost.** Such a transaction that runs, but takes no step for 0.25 s while another waits, now loses its locks, as it does on the primary.
+**Cost.** Such a transaction that runs, but takes no step for 0.25 s while another waits, now loses its locks. On the primary it does so only to a waiter from another container.
+A tester's six writers in one container, which worked for 0.4 s in each transaction, had 27% refused on a standby, and none before. The fix stays, since those are told and can try again, while a pause stopped every host's writers of that row.
 
 **Test.** `Forwarding.AnIdleWriterThatItsRelayCannotSeeLosesItsLocksToAWaiter`.

@@ -21,6 +21,7 @@ import types
 import typing
 import unittest
 import warnings
+import weakref
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
@@ -551,6 +552,17 @@ class Bodies(DatabaseTest):
         with mock.patch("wharf._threads._PATIENCE_SECONDS", 3600):
             self.db.update(body)
         self.assertEqual(self.rows(), {b"pool": b"", b"thread": b""})
+
+    def test_a_pools_failed_job_gives_up_its_variables_without_a_collection(self) -> None:
+        self.db.update(lambda txn: None)
+        gc.disable()
+        self.addCleanup(gc.enable)
+        argument = threading.Event()
+        left = weakref.ref(argument)
+        with ThreadPoolExecutor(1) as pool:
+            self.assertIsNotNone(pool.submit(lambda given: 1 / 0, argument).exception())
+        del argument
+        self.assertIsNone(left())
 
     def test_threads_and_pools_that_were_wrapped_or_bound_earlier_are_watched_too(self) -> None:
         program = """if True:

@@ -86,6 +86,7 @@ def watch_pools(watched: Callable[[], list[Handovers]]) -> None:
                     super().run(*arguments)
                 finally:
                     tokens.set(())
+                    del self  # or a failure's traceback would keep its own future, and so the job's variables
 
         pools._WorkItem = WatchedItem
 
