@@ -12,18 +12,19 @@ Rank 1 is lost data or a wrong answer, 3 a crash or stop, and 4 another broken p
 | 2 | The fixes of clusters | Six rolling upgrades from 0.9.0 and 0.9.1, 43 forced promotions, and 425 power cuts in commands | 1, 3, 2 |
 | 2 | The fixes of opens, salvage and crowds | 600,000 commits, 181 salvages, and ten filters of system calls | 1, 1, 2 |
 | 3 | The next fixes of Python, archives and SQL on standbys | 26 programs in Python, 440,000 commits through failovers, and 12 promotions | 2, 3, 2 |
-| 3 | The fixes of full disks and late checkpoints | T3A |
+| 3 | The fixes of full disks and late checkpoints | 729 sessions on full ext4 and XFS against a model of the rows, with 143 power cuts | 1, 0, 2 |
 
 No recorded load lost a confirmed commit. The finds of rank 1 lay in which history an archive takes for the latest, in promotions, in Python's unfinished work, and in two stale reads. Each has its file in bugs/.
 **Most fixes in archives and in Python were broken by the next tester,** twice over, and about half of the later finds were regressions. One fix was [undone](bugs/container-read-the-whole-file.md).
 
-**No tester has tried** the last fixes of Python and of the archive's reigns, the roll call that asks every address, or the salvage's second try.
+**No tester has tried** the last fixes of Python and of the archive's reigns, the roll call that asks every address, the salvage's second try, or the last change to loans on a full disk.
 
 ## Leads
 
 - `init --lagging` that a power cut stops before its first commit leaves a primary that stays shut beside new standbys. A quorum's `leave` that is cut before etcd forgets it can make the database a standby again. Neither lost a row, and each message names a way out.
 - Three silent addresses in one name would still keep a returning primary shut. How etcd's addresses fare was not looked at.
 - One run on XFS under a filter made no commit once it was calm, and one writer of `wharf-crowd` died with no message. Neither came again.
+- On a full disk, a long erase was refused three times beside other processes' large erases of keys, and erases of hundreds of ranges now and then. Tables with a feed, standbys and quotas were not tried there.
 - Power cuts during `vouch` and a quorum's `remove`, encrypted archives, schema changes on standbys, and third-party applications on a cluster were not tried.
 
 ## What the fixes cost the main job

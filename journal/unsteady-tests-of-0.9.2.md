@@ -1,7 +1,7 @@
 # The unsteady tests of 0.9.2
 
 **The problem.** One test that fails by chance refuses a whole release. `scripts/shake` had never been run on every suite, and some planted bugs needed so many seeds that a change to the engine could let them survive.
-One model did all that is below, on a machine of 32 cores whose load was mostly between 100 and 300. Nobody else has checked its own changes to tests and to the simulator.
+One model did all that is below, on a machine of 32 cores whose load was mostly between 100 and 300. A second model read the three changes that make the simulator accept more (55abb412, 9ecc39d1 and 7ccc1d12), and found each sound. Nobody has checked the rest.
 
 ## What ran
 

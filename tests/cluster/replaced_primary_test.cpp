@@ -12,6 +12,7 @@
 #include "net/connection.h"
 #include "net/relay.h"
 #include "refusals.h"
+#include "silent_bucket.h"
 #include "stand_in.h"
 #include "support/error_of.h"
 #include "support/handle_of.h"
@@ -425,17 +426,11 @@ TEST_F(Promotion, APrimaryWhoseRelayRunsOutlastsItsLeaseWithNoStandby) {
 }
 
 TEST_F(Promotion, IsRefusedByARelayThatWaitsForASilentBucketBeforeItStops) {
-  const Port bucket;
-  const Descriptor listener = listen_on(bucket.address());
-  for (const char* name : {"AWS_ENDPOINT_URL_S3", "AWS_MAX_ATTEMPTS", "AWS_PROFILE"}) unsetenv(name);
-  setenv("AWS_ENDPOINT_URL", ("http://" + bucket.address()).c_str(), 1);
-  for (const char* name : {"AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"}) setenv(name, "tester", 1);
-  setenv("no_proxy", "*", 1);
+  SilentBucket bucket;
   for (Site* host : {&a_, &b_, &c_}) host->kill();
   a_.relay_options.insert(a_.relay_options.end(), {"--archive", "s3://port"});
   a_.start();
-  std::optional<Descriptor> call;
-  await("a call to the bucket", [&] { return (call = accept_from(listener)).has_value(); });
+  bucket.await_call();
   a_.signal_relay(SIGTERM);
   b_.expect_command({"promote", "--accept-loss"}, 2, "run `wharf cluster demote` on");
 }

@@ -1,5 +1,6 @@
 // What a relay does between SIGTERM and its end.
 #include "net/sockets.h"
+#include "silent_bucket.h"
 #include "support/error_of.h"
 #include "three_hosts.h"
 
@@ -10,19 +11,13 @@ using namespace std::chrono_literals;
 
 // The bucket is silent, so the archiver is still at its last round when the test ends.
 TEST_F(ThreeHosts, AVoterThatStopsConfirmsNothingThatItsArchiversLastRoundCouldMiss) {
-  const Port bucket;
-  const Descriptor listener = listen_on(bucket.address());
-  for (const char* name : {"AWS_ENDPOINT_URL_S3", "AWS_MAX_ATTEMPTS", "AWS_PROFILE"}) unsetenv(name);
-  setenv("AWS_ENDPOINT_URL", ("http://" + bucket.address()).c_str(), 1);
-  for (const char* name : {"AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"}) setenv(name, "tester", 1);
-  setenv("no_proxy", "*", 1);
+  SilentBucket bucket;
   create_small(a_.path()).table("rows");
   for (Site* host : hosts_) host->relay_options = {"--join", all_addresses()};
   b_.relay_options.insert(b_.relay_options.end(), {"--archive", "s3://port"});
   found_quorum();
   a_.expect_command({"switch", "--to", "a"}, 0, "");
-  std::optional<Descriptor> call;
-  await("a call to the bucket", [&] { return (call = accept_from(listener)).has_value(); });
+  bucket.await_call();
   Database program = Database::open(a_.path(), {.timeout = 500ms});
   c_.kill();
   b_.signal_relay(SIGTERM);

@@ -777,6 +777,21 @@ TEST_F(SmallDisk, ThatIsFullTakesLongErasesAndInsertsInTurn) {
   });
 }
 
+// It asks for more pages than it needs, and so is lent the last ones too.
+TEST_F(SmallDisk, ThatIsFullTakesALargeTransactionInThePagesThatAnEraseHasFreed) {
+  on_disk("size=48m", [&] {
+    put_rows(open(), "old", numbered_rows(9000, 950));
+    Database database = open();
+    fill_disk();
+    fill_last_pages(database);
+    erase(database, "old", 0, 8000);
+    Rows small;
+    for (uint64_t row = 0; row < 210'000; ++row) small[key_of(row)] = "abcdefghij";
+    ASSERT_NO_THROW(put_rows(database, "new", small));
+    EXPECT_TRUE(again_if_expired([&] { return contents_of(database.snapshot()); })["new"] == small);
+  });
+}
+
 // The last transaction has a row for each of the table's full leaves, so its merging takes far more pages than it frees.
 class SmallDiskWithAStuckLayer : public SmallDisk {
  protected:

@@ -61,7 +61,8 @@ void UnpublishedPages::acquire(uint32_t count) {
       runs = tree::lend_to_hidden(pages, hidden_id_, loans_, count);
       lent = !runs.empty();
       if (!lent && !has_garbage) runs = {tree::reserve_for_hidden(pages, hidden_id_, count)};
-      lane_->committer().leave_last_pages();
+      // A loan asks for more than it needs, and gives the rest back.
+      if (!lent) lane_->committer().leave_last_pages();
     });
     if (runs.empty()) engine_.cleanup().free_some(*lane_, chunker_, *garbage_);
   }
