@@ -17,7 +17,7 @@ Rank 1 is lost data or a wrong answer, 3 a crash or stop, and 4 another broken p
 No recorded load lost a confirmed commit. The finds of rank 1 lay in which history an archive takes for the latest, in promotions, in Python's unfinished work, and in two stale reads. Each has its file in bugs/.
 **Most fixes in archives and in Python were broken by the next tester,** twice over, and about half of the later finds were regressions. One fix was [undone](bugs/container-read-the-whole-file.md).
 
-**No tester has tried** the last fixes of Python and of the archive's reigns, the roll call that asks every address, the salvage's second try, or the last change to loans on a full disk.
+**No tester has tried** the last fixes of Python and of the archive's reigns, the roll call that asks every address, the salvage's second try, or the last changes to loans on a full disk and to what `begin` sees.
 
 ## Leads
 

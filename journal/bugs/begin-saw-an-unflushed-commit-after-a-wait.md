@@ -6,6 +6,6 @@
 
 **Cause.** The ticket's position lay past that record, but its token names only the last commit. The handle went by the position, and so still took itself to have a deferred commit pending.
 
-**Fix.** A handle whose last token has been confirmed to its caller has none pending. To wait for the position too would have cured only a database with no cluster, since on a host that position may be another commit's.
+**Fix.** A handle has none pending once any question has found its last token's commit confirmed. The first fix covered only `wait` and `poll`, and the next tester came by `holds` and `at_least`. To wait for the position too would have cured only a database with no cluster, since on a host that position may be another commit's.
 
 **Test.** `Batches.OnceTheTokenOfOneThatWroteNothingIsConfirmedTheHandleSeesOnlyWhatIsDurable`.

@@ -124,8 +124,18 @@ Finding Outcomes::unless_never_to_come(const History& history, CommitName name,
   return commit;
 }
 
+// The last ticket is no longer pending once its commit is confirmed, though it may lie past records of the log's own that are yet to be flushed.
+Finding Outcomes::noting_own(const Finding& commit) {
+  const Ticket last = last_ticket();
+  if (commit.fate == Fate::confirmed &&
+      commit_in_token(last.token, commit.point.epoch) == commit.point.number)
+    found_confirmed_.raise(LogPosition{last.position});
+  return commit;
+}
+
 Finding Outcomes::find(const History& history, Point point) {
-  return unless_never_to_come(history, {point.epoch, point.number}, [&] { return history.find(point); });
+  return noting_own(
+      unless_never_to_come(history, {point.epoch, point.number}, [&] { return history.find(point); }));
 }
 
 Finding Outcomes::find(const History& history, Ticket ticket) {
@@ -137,6 +147,7 @@ Finding Outcomes::find(const History& history, Ticket ticket) {
   const auto look_up = [&] { return history.find_token(name, is_own); };
   Finding commit =
       is_token_in_doubt(name) ? look_up() : unless_never_to_come(history, {name, 0}, std::cref(look_up));
+  noting_own(commit);
   // A full disk may have left no room to list its epoch. But it was made in this session, so its position tells.
   if (const LogPosition end{last.position}; commit.fate == Fate::unknown && is_own)
     commit = {end > confirmed(region_).position ? Fate::pending : Fate::confirmed, end, end};

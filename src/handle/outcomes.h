@@ -35,14 +35,9 @@ class Outcomes {
     const Pair last = last_deferred_.load();
     return {number_of(last.key), last.value};
   }
-  // A token settles only its commit, though the ticket may lie past records of the log's own that are yet to be flushed.
-  void note_confirmed(Ticket ticket) {
-    if (const Ticket last = last_ticket(); name_of(ticket) == last.token)
-      told_confirmed_.raise(LogPosition{last.position});
-  }
   // Whether the handle's transactions must see past `confirmed`, to see its own deferred commits.
   bool has_deferred_after(LogPosition confirmed) const {
-    return last_deferred() > std::max(confirmed, told_confirmed_.load());
+    return last_deferred() > std::max(confirmed, found_confirmed_.load());
   }
   // Flushes what was deferred, and stops the background thread for good.
   void finish() { background_.finish(); }
@@ -119,6 +114,7 @@ class Outcomes {
   std::atomic<uint64_t>& last_own_doubt() const;
   void adopt_orphans(uint64_t doubts);
   void note_doubt(LogPosition position);
+  Finding noting_own(const Finding& commit);
   using CommitName = std::pair<uint64_t, uint64_t>;  // a point's two numbers, or a ticket's name and 0
   uint64_t round_asked_for(CommitName name);
   Finding unless_never_to_come(const History& history, CommitName name,
@@ -132,7 +128,7 @@ class Outcomes {
   Atomic<uint64_t> doubts_settled_{};
   Atomic<LogPosition> must_see_{};
   Atomic<LogPosition> acknowledged_{};
-  Atomic<LogPosition> told_confirmed_{};
+  Atomic<LogPosition> found_confirmed_{};
   AtomicPair<LogPosition> last_deferred_{};  // and its token
 
   platform::Mutex rounds_mutex_;

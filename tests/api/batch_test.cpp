@@ -76,7 +76,8 @@ TEST_F(Batches, OnceTheTokenOfOneThatWroteNothingIsConfirmedTheHandleSeesOnlyWha
   const ScopeExit release([]() noexcept { holds_flushes = false; });
   ASSERT_TRUE(eventually([&] { return handle_of(other).ordered() > handle_of(other).durable(); }));
 
-  db().wait({db().update_deferred([](Transaction& /*transaction*/) {}).token});
+  const Ticket token{db().update_deferred([](Transaction& /*transaction*/) {}).token};
+  ASSERT_TRUE(db().holds(db().point_of(token)));
   std::ignore =
       other.update_deferred([&](Transaction& transaction) { transaction.put(table_, "key", "new"); });
   EXPECT_EQ(db().begin().get(table_, "key"), "old");
