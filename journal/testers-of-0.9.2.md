@@ -27,6 +27,11 @@ No recorded load lost a confirmed commit. The finds of rank 1 lay in which histo
 - On a full disk, a long erase was refused three times beside other processes' large erases of keys, and erases of hundreds of ranges now and then. Tables with a feed, standbys and quotas were not tried there.
 - Power cuts during `vouch` and a quorum's `remove`, encrypted archives, schema changes on standbys, and third-party applications on a cluster were not tried.
 
+## The fault scripts
+
+`stay-right` and ranks 1 and 2 ran on 78dfed5c beside the whole test suite: 544 were right, 9 were not tried, and two were wrong. Ranks 3 and 4 ran on earlier code, and one route of `container-reads` is still wrong.
+The two are `aged-reads-beyond-memory` and `small-container-rereads-the-log`, which count reads under a limit on memory. Both are as wrong with 0.9.1 and 0.9.0 on this machine, whose disk reads 8 MiB ahead. Their cause was not traced.
+
 ## What the fixes cost the main job
 
 Three runs of each in turn on a quiet machine of 32 cores, on 2 GB with faults, for 6 s each. The newer is commit 9739280b.
